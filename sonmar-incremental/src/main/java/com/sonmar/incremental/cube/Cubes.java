@@ -79,7 +79,7 @@ public final class Cubes {
         if (plan == null || plan.breakpoints().size() > MAX_BREAKPOINT_COUNT) {
             return CacheResult.of(CacheOutcome.TOO_MANY_ROWS);
         }
-        TimeRanges times = findCoveredTimes(view, request.cut());
+        TimeRanges times = findCoveredTimes(view, request.cut()).intersect(request.times());
         SequencedMap<Slice, Cube.Entry> entries = new LinkedHashMap<>();
         boolean isReadAhead = request.purpose() == CacheRequest.CubePurpose.READ_AHEAD;
         List<Cube.Entry> requested = new ArrayList<>();

@@ -64,7 +64,7 @@ final class DiskHistory {
     /** Returns nothing if a cube should answer, or the rows do not fit. */
     Optional<CacheResult> readRows(CacheRequest.CubeRead request, ViewPlan view, MemoryBudget memory) {
         TableCut cut = request.cut();
-        TimeRanges times = view.findHistory();
+        TimeRanges times = view.findHistory().intersect(request.times());
         if (request.purpose() == CacheRequest.CubePurpose.LOAD_AHEAD && !isInUse(cut)) {
             return Optional.of(CacheResult.of(CacheOutcome.COLD));
         }

@@ -115,8 +115,9 @@ public sealed interface CacheRequest {
      * segments on disk can cover.
      *
      * @param liftedColumns those whose equalities become dimensions
+     * @param times the output covers no others
      */
-    record CubeRead(TableCut cut, Fragment fragment, List<Integer> liftedColumns, CubePurpose purpose)
+    record CubeRead(TableCut cut, Fragment fragment, List<Integer> liftedColumns, TimeRanges times, CubePurpose purpose)
             implements CacheRequest {}
 
     enum CubePurpose {

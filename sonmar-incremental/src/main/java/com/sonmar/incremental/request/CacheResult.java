@@ -15,7 +15,7 @@ public record CacheResult(Summary summary, List<Batch> batches) {
     private static final Logger LOGGER = LoggerFactory.getLogger(CacheResult.class);
     /**
      * @param addedRowCount for a delta, the number of leading output rows that are added; the others are removed
-     * @param windows for a cube read, the rows that the output covers
+     * @param windows for a cube read, the rows that the output covers; for a delta without output, those whose changes are discarded
      */
     public record Summary(CacheOutcome outcome, long readRowCount, long addedRowCount, List<ChangeWindow> windows) {}
 

@@ -30,6 +30,9 @@ final class ChangeLog {
     /** A refresh filters the set in which it starts by position, so sets stop growing at about this size. */
     private static final int FINAL_ROW_COUNT = SegmentWriter.MAX_ROW_COUNT / 8;
 
+    /** A smaller set is a rare remainder of the merges. Its one segment has the late rows too, which a trim must keep. */
+    private static final int MIN_TRIMMED_WEIGHT = FINAL_ROW_COUNT / 8;
+
     /** After this, the read itself waits, and asks the log if the poll is stuck. */
     private static final Duration ARRIVAL_TIMEOUT = Duration.ofMillis(30);
 
@@ -119,6 +122,17 @@ final class ChangeLog {
     /** Returns whether the changes from {@code positions} on are held, or can be read from the tails. */
     boolean reaches(Positions positions) {
         return sets.getFirst().window().start().isAtOrBefore(positions) || isInTails(source.getCut(), positions);
+    }
+
+    /** Returns the times whose rows the sets between the positions of {@code window} and {@code to} have freed. */
+    ChangeWindow findDiscardedRows(ChangeWindow window, Positions to) {
+        LogWindow span =
+                new LogWindow(window.positions().min(to), window.positions().max(to));
+        return new ChangeWindow(
+                selectSets(sets, span).stream()
+                        .map(ChangeSet::discardedTimes)
+                        .reduce(TimeRanges.NONE, TimeRanges::unite),
+                window.positions());
     }
 
     /** Reads the changes up to the committed {@code positions}, and those that other callers wait for. */
@@ -228,9 +242,7 @@ final class ChangeLog {
         Batching.divideByWeight(chain.subList(0, trimmedCount), ChangeSet::getWeight, FINAL_ROW_COUNT).stream()
                 .map(run -> run.getLast().getWeight() < FINAL_ROW_COUNT ? run : run.subList(0, run.size() - 1))
                 .filter(run -> run.size() >= MIN_TRIMMED_RUN_LENGTH
-                        && run.stream()
-                                .allMatch(
-                                        set -> set.isTrimmed() || set.segments().isEmpty()))
+                        && run.stream().allMatch(set -> set.isTrimmed() || set.getWeight() < MIN_TRIMMED_WEIGHT))
                 .forEach(this::mergeRun);
     }
 
@@ -274,7 +286,9 @@ final class ChangeLog {
                 long limitBytes = chain.get(index).window().end().isAtOrBefore(requiredStart)
                         ? maxBytes
                         : REQUIRED_BYTES_FACTOR * maxBytes;
-                if (byteCount > limitBytes * 3 / 4 && !chain.get(index).isTrimmed()) {
+                if (byteCount > limitBytes * 3 / 4
+                        && !chain.get(index).isTrimmed()
+                        && chain.get(index).getWeight() >= MIN_TRIMMED_WEIGHT) {
                     chain.set(index, chain.get(index).discardLargeSegments());
                 }
                 byteCount += Segment.countBytes(chain.get(index).segments());

@@ -58,9 +58,19 @@ final class DeltaEvaluator {
                 prefetchBeyond(removal.rows().times().unite(request.addedTimes()), input);
             }
         }
-        return miss.map(CacheResult::of)
+        return miss.map(this::describeMiss)
                 .orElseGet(() -> RefreshStage.SEGMENT_SCAN.recordCall(
                         () -> scans.runScans(request.policy().allowsLongScans())));
+    }
+
+    private CacheResult describeMiss(CacheOutcome outcome) {
+        return outcome != CacheOutcome.CHANGES_UNAVAILABLE
+                ? CacheResult.of(outcome)
+                : CacheResult.of(outcome)
+                        .withWindows(request.windows().stream()
+                                .map(window -> store.getChanges()
+                                        .findDiscardedRows(window, request.cut().positions()))
+                                .toList());
     }
 
     private Input prepareInput(DeltaInput source) {

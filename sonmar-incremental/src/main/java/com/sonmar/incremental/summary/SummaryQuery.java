@@ -98,6 +98,11 @@ public record SummaryQuery(Fragment fragment, CubePlan plan, SummaryDefinition d
                 TimeColumn.toRanges(table, fragment.bounds()).intersect(TimeColumn.getDomain(table))));
     }
 
+    /** Returns a query whose reads have no cells of {@code excludedTimes}. */
+    public SummaryQuery excludeTimes(TimeRanges excludedTimes) {
+        return new SummaryQuery(fragment, plan, definition, times.subtract(excludedTimes));
+    }
+
     /** Returns the read of the summary in {@code index} that covers the most times with the fewest cells. */
     public Optional<SummaryRead> planRead(SummaryIndex index) {
         List<Summary> candidates = listCandidates(index);

@@ -40,6 +40,11 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
     /** With less history, one pass over its rows costs less than reading cells, edges and the log at every refresh. */
     private static final long MAX_UNSUMMARIZED_MICROS = SummaryTimes.DAY;
 
+    /** Each delta reports the discarded times of one worker, and those of the others may differ by some minutes. */
+    private static final int MAX_EXCLUSION_ATTEMPTS = 4;
+
+    private static final CacheResult EMPTY_CUBE = CacheResult.of(CacheOutcome.FROM_CUBE);
+
     /** The result has no batches. */
     CacheResult startView(IncrementalView view, IncrementalView.Version target, LoadPolicy policy) {
         try (MemoryBudget memory = stepper.pool().createBudget()) {
@@ -61,7 +66,7 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
             return CacheResult.of(CacheOutcome.FROM_SUMMARY);
         }
         try (MemoryBudget memory = stepper.pool().createBudget()) {
-            return readCube(version, purpose, memory);
+            return readCube(version, TimeRanges.ALL, purpose, memory);
         }
     }
 
@@ -74,7 +79,7 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
     /** Reads the cells and the edges from which a view of {@code version} would start, so that other views find them cached. */
     CacheResult preloadCells(IncrementalView.Version version) {
         try (MemoryBudget memory = stepper.pool().createBudget()) {
-            planSummaryRead(version).ifPresent(read -> computeStates(version, read, memory));
+            planSummaryRead(version).ifPresent(read -> computeStates(version, Optional.of(read), EMPTY_CUBE, memory));
         }
         return CacheResult.of(CacheOutcome.REFRESHED);
     }
@@ -108,13 +113,14 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
     }
 
     private CacheResult readCube(
-            IncrementalView.Version target, CacheRequest.CubePurpose purpose, MemoryBudget memory) {
+            IncrementalView.Version target, TimeRanges times, CacheRequest.CubePurpose purpose, MemoryBudget memory) {
         return stepper.peers()
                 .readCube(
                         new CacheRequest.CubeRead(
                                 target.cut(),
                                 target.plan().createStateFragment(),
                                 demand.listVaryingColumns(target.cut().getDefinition()),
+                                times,
                                 purpose),
                         memory);
     }
@@ -162,7 +168,7 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
                             .map(_ -> CacheResult.of(CacheOutcome.NOT_SUBTRACTABLE))
                     : Optional.empty();
         }
-        CacheResult states = computeStates(target, read, memory);
+        CacheResult states = computeSummaryStates(view, target, read, index, memory);
         return Optional.of(
                 switch (states.getOutcome()) {
                     case CHANGES_UNAVAILABLE, FAILED, EVALUATION_ERROR -> CacheResult.of(CacheOutcome.TOO_MANY_ROWS);
@@ -170,13 +176,69 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
                 });
     }
 
-    private CacheResult computeStates(IncrementalView.Version target, SummaryRead read, MemoryBudget memory) {
-        List<CacheResult> parts = new ArrayList<>(scanCells(read, memory));
-        if (parts.stream().allMatch(CacheResult::hasOutput)) {
-            ChangeWindow cells = new ChangeWindow(
+    /**
+     * Of a long tail's changes only the late rows remain, so the cells of its other times cannot be stepped. A cube has those times as far
+     * as they are history, and the segments have the rest.
+     */
+    private CacheResult computeSummaryStates(
+            IncrementalView view,
+            IncrementalView.Version target,
+            SummaryRead read,
+            SummaryIndex index,
+            MemoryBudget memory) {
+        CacheResult states = computeStates(target, Optional.of(read), EMPTY_CUBE, memory);
+        TimeRanges excluded = TimeRanges.NONE;
+        for (int attempt = 0; attempt < MAX_EXCLUSION_ATTEMPTS; attempt++) {
+            TimeRanges discarded = findDiscardedTimes(target, states);
+            if (discarded.subtract(excluded).isEmpty()) {
+                break;
+            }
+            excluded = excluded.unite(discarded);
+            Optional<SummaryRead> cells = read.query().excludeTimes(excluded).planRead(index);
+            TimeRanges cubeTimes = excluded.alignOutward(SummaryTimes.HOUR)
+                    .intersect(target.plan().findHistory())
+                    .subtract(cells.map(SummaryRead::times).orElse(TimeRanges.NONE));
+            CacheResult cube =
+                    cubeTimes.isEmpty() ? EMPTY_CUBE : readCube(target, cubeTimes, chooseCubePurpose(view), memory);
+            if (!cube.hasOutput()) {
+                break;
+            }
+            states = computeStates(target, cells, cube, memory);
+        }
+        return states;
+    }
+
+    /** Returns the minutes of an append-only table whose changes {@code delta} has missed, and the recent times that the next trims reach. */
+    private static TimeRanges findDiscardedTimes(IncrementalView.Version target, CacheResult delta) {
+        TableDefinition table = target.cut().getDefinition();
+        if (delta.getOutcome() != CacheOutcome.CHANGES_UNAVAILABLE || table.isKeyed()) {
+            return TimeRanges.NONE;
+        }
+        TimeRanges minutes = delta.summary().windows().stream()
+                .map(ChangeWindow::times)
+                .reduce(TimeRanges.NONE, TimeRanges::unite)
+                .alignOutward(SummaryTimes.MINUTE);
+        // A cube of all times could cost far more than a scan of the tail.
+        return minutes.isEmpty() || minutes.contains(TimeRanges.NULL_TIME)
+                ? TimeRanges.NONE
+                : TimeRanges.of(minutes.getStart(0), TimeRanges.MAX_TIME)
+                        .subtract(TimeColumn.getHistory(table, target.plan().getNowMicros()))
+                        .unite(minutes);
+    }
+
+    /** {@code cells} and the windows of {@code cube} have disjoint times. */
+    private CacheResult computeStates(
+            IncrementalView.Version target, Optional<SummaryRead> cells, CacheResult cube, MemoryBudget memory) {
+        List<CacheResult> parts = new ArrayList<>(List.of(cube));
+        List<ChangeWindow> windows = new ArrayList<>(cube.summary().windows());
+        cells.ifPresent(read -> {
+            parts.addAll(scanCells(read, memory));
+            windows.add(new ChangeWindow(
                     read.times(),
-                    Positions.of(archive.loadCoverage(target.cut().entry()).positions()));
-            parts.add(stepper.requestDelta(target, List.of(cells), null, LoadPolicy.WAITING, memory));
+                    Positions.of(archive.loadCoverage(target.cut().entry()).positions())));
+        });
+        if (parts.stream().allMatch(CacheResult::hasOutput)) {
+            parts.add(stepper.requestDelta(target, windows, null, LoadPolicy.WAITING, memory));
         }
         return CacheResult.addDeltas(parts);
     }
@@ -250,16 +312,15 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
                         < MIN_CUBE_ROW_COUNT) {
             return Optional.empty();
         }
-        boolean isRepeated = view.getUsage() != IncrementalView.Usage.EXECUTED_ONCE;
-        CacheResult cube = readCube(
-                target,
-                isRepeated ? CacheRequest.CubePurpose.REPEATED_EXECUTION : CacheRequest.CubePurpose.FIRST_EXECUTION,
-                memory);
+        CacheRequest.CubePurpose purpose = chooseCubePurpose(view);
+        CacheResult cube = readCube(target, TimeRanges.ALL, purpose, memory);
         if (cube.getOutcome() == CacheOutcome.MEMORY_IN_USE) {
             return Optional.of(cube);
         }
         if (!cube.hasOutput()) {
-            return isRepeated ? Optional.empty() : Optional.of(CacheResult.of(CacheOutcome.FIRST_EXECUTION));
+            return purpose == CacheRequest.CubePurpose.REPEATED_EXECUTION
+                    ? Optional.empty()
+                    : Optional.of(CacheResult.of(CacheOutcome.FIRST_EXECUTION));
         }
         view.setReadAhead(
                 cube.getOutcome() == CacheOutcome.FROM_DISK
@@ -270,6 +331,12 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
                 stepper.requestDelta(target, cube.summary().windows(), null, LoadPolicy.WAITING, memory);
         return Optional.of(installState(
                 view, target, List.of(), CacheResult.addDeltas(List.of(cube, remainder)), cube.getOutcome()));
+    }
+
+    private static CacheRequest.CubePurpose chooseCubePurpose(IncrementalView view) {
+        return view.getUsage() == IncrementalView.Usage.EXECUTED_ONCE
+                ? CacheRequest.CubePurpose.FIRST_EXECUTION
+                : CacheRequest.CubePurpose.REPEATED_EXECUTION;
     }
 
     private CacheResult installState(

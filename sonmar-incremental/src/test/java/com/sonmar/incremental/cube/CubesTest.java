@@ -276,7 +276,8 @@ class CubesTest {
 
     private CacheResult readCube(TableCut cut, Fragment fragment, CubePurpose purpose) {
         return CacheResult.catchFailure(() -> cubes.readCube(
-                new CacheRequest.CubeRead(cut, fragment, LIFTED_COLUMNS, purpose), new MemoryBudget(1 << 26)));
+                new CacheRequest.CubeRead(cut, fragment, LIFTED_COLUMNS, TimeRanges.ALL, purpose),
+                new MemoryBudget(1 << 26)));
     }
 
     private List<List<Object>> drawRows(int rowCount) {

@@ -130,6 +130,25 @@ class LongTailChangesTest {
                 .isTrue();
     }
 
+    @Test
+    void keepsTheLateRowsOfASmallSetAndReportsTheDiscardedTimes() {
+        ChangeLog changes = createChangeLog(Long.MAX_VALUE);
+        tables.appendRows("events", List.of(TableFixture.drawRow(random, 0, NOW - 48 * StoreFixture.HOUR)), _ -> false);
+        changes.readUpTo(tables.getPositions());
+        appendSets(changes, 30);
+        changes.trimSets(changes.getSizeInBytes() / 4, changes.getEnd());
+        changes.mergeSets();
+
+        assertThat(planReads(changes, HISTORY, List.of()).map(LongTailChangesTest::countRows))
+                .contains(30L * LATE_ROW_COUNT + 1);
+        TimeRanges discarded = changes.findDiscardedRows(
+                        new ChangeWindow(TimeRanges.ALL, snapshotPositions), changes.getEnd())
+                .times();
+        assertThat(discarded.contains(NOW - StoreFixture.HOUR / 2)).isTrue();
+        assertThat(planReads(changes, TimeRanges.ALL.subtract(discarded), List.of()))
+                .isPresent();
+    }
+
     /** Frees all rows but the late ones, and returns their size. */
     private long trimToLateRows(ChangeLog changes) {
         tables.appendRows("orders", List.of(TableFixture.drawRow(random, 0, NOW)), _ -> false);

@@ -1,0 +1,85 @@
+package com.sonmar.testing.refresh;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.metadata.Role;
+import com.sonmar.testing.TestCluster;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** New views over a tail whose changes exceed the workers' limit, so that only their late rows remain. */
+class LongTailSummaryTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final int BATCH_ROW_COUNT = 40_000;
+    private static final int STORE_COUNT = 300;
+
+    private final Instant startTime = Instant.now().truncatedTo(ChronoUnit.MINUTES);
+    private int nextStore;
+
+    @Test
+    void viewsStartFromASummaryWithoutScanningTheTail() throws Exception {
+        try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(Role.GATEWAY, 2)
+                        .setNodeCount(Role.WORKER, 2)
+                        .addJvmOption(Role.WORKER, "-XX:MaxDirectMemorySize=512m")
+                        .putSetting("cache.replica-count", "1")
+                        .putSetting("memory.off-heap-fraction", "0.04")
+                        .putSetting("log.shards", "4")
+                        .putSetting("tiering.interval", "1h")
+                        .putSetting("summary.min-rows", "1000")
+                        .putSetting("summary.max-cell-fraction", "0.95"));
+                RefreshChecker checker = new RefreshChecker(cluster, "UTC")) {
+            cluster.execute(
+                    "CREATE TABLE events (t timestamptz, store integer, amount bigint) WITH (time_column = 't')",
+                    writeInsert(40, 30),
+                    "CALL sonmar.tier('events')");
+            long cellCount = waitForSummaryStart(checker, Long.MAX_VALUE);
+
+            // The tail has both history and recent times.
+            for (int ageMinutes = 38; ageMinutes >= 0; ageMinutes -= 2) {
+                cluster.execute(writeInsert(ageMinutes, 2));
+                // A refresh reads each insert as a change set of its own.
+                checker.checkRefresh(writePanel(nextStore - 1));
+            }
+            // Until the changes are trimmed, a new view reads all of its store's rows in the tail.
+            waitForSummaryStart(checker, cellCount + 20L * BATCH_ROW_COUNT / STORE_COUNT * 9 / 10);
+        }
+    }
+
+    /** Checks the answers of new views, until one starts from a summary with fewer than {@code maxReadRowCount} rows and cells. Returns their number. */
+    private long waitForSummaryStart(RefreshChecker checker, long maxReadRowCount) {
+        return await().atMost(TIMEOUT)
+                .pollInterval(Duration.ofSeconds(1))
+                .pollInSameThread()
+                .until(
+                        () -> {
+                            String panel = writePanel(nextStore++);
+                            List<String> plans = List.of(checker.explainRefresh(panel), checker.explainRefresh(panel));
+                            assertThat(checker.checkRefresh(panel).rows()).isNotEmpty();
+                            return plans.stream()
+                                    .filter(plan -> plan.contains(CacheOutcome.FROM_SUMMARY
+                                            .toCacheUse()
+                                            .explanation()))
+                                    .mapToLong(plan -> RefreshChecker.sumMatches("(\\d+) rows read", plan))
+                                    .findFirst()
+                                    .orElse(Long.MAX_VALUE);
+                        },
+                        readRowCount -> readRowCount < maxReadRowCount);
+    }
+
+    private static String writePanel(int store) {
+        return "SELECT date_trunc('minute', t), count(*), sum(amount) FROM events WHERE t >= now() - interval '2 hours' AND store = %d GROUP BY 1 ORDER BY 1"
+                .formatted(store);
+    }
+
+    /** The rows' times span {@code lengthMinutes}, and end {@code ageMinutes} before the test's start. 1% of them are an hour earlier. */
+    private String writeInsert(int ageMinutes, int lengthMinutes) {
+        return """
+                INSERT INTO events SELECT timestamptz '%s' - (%d + %d * random() + CASE WHEN i %% 100 = 0 THEN 60 ELSE 0 END) * interval '1 minute',
+                  i %% %d, (random() * 1e9)::bigint FROM generate_series(1, %d) i""".formatted(startTime, ageMinutes, lengthMinutes, STORE_COUNT, BATCH_ROW_COUNT);
+    }
+}
