@@ -23,6 +23,7 @@ import com.sonmar.execution.plan.Plans;
 import com.sonmar.execution.sort.RowSorter;
 import com.sonmar.execution.sort.SortedGroups;
 import com.sonmar.execution.sort.TopNBuffer;
+import com.sonmar.functions.evaluate.FoldingLimit;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
@@ -316,9 +317,10 @@ final class AggregateExecutor {
             List<Expression> keys,
             List<AggregateCall> calls,
             FragmentOutput.@Nullable GroupLimit limit) {
+        FoldingLimit foldingLimit = new FoldingLimit(budget::reserveTransientBytes);
         return new FragmentOutput.PartialAggregate(
-                Plans.rewriteAll(keys, key -> branch.bindExpression(key, context)),
-                Plans.rewriteCalls(calls, expression -> branch.bindExpression(expression, context)),
+                Plans.rewriteAll(keys, key -> branch.bindExpression(key, context, foldingLimit)),
+                Plans.rewriteCalls(calls, expression -> branch.bindExpression(expression, context, foldingLimit)),
                 limit);
     }
 

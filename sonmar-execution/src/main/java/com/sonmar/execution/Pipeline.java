@@ -13,6 +13,7 @@ import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.evaluate.ConstantFolder;
+import com.sonmar.functions.evaluate.FoldingLimit;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
@@ -81,14 +82,18 @@ record Pipeline(Source source, List<Step> steps, List<Expression> outputs, List<
 
     /** Translates an expression over the outputs to the pipeline's columns, and folds it. */
     Expression bindExpression(Expression expression, EvaluationContext context) {
+        return bindExpression(expression, context, new FoldingLimit());
+    }
+
+    Expression bindExpression(Expression expression, EvaluationContext context, FoldingLimit limit) {
         Expression bound = Plans.checkExpressionSize(Expressions.substituteColumns(expression, outputs));
         try {
-            return ConstantFolder.fold(bound, context);
+            return ConstantFolder.fold(bound, context, limit);
         } catch (SonmarException e) {
             // Unless the expression fails by itself, the cause is a constant output, such as an outer join's NULL,
             // which no row may have.
             ConstantFolder.fold(expression, context);
-            return ConstantFolder.foldDeferringErrors(bound, context);
+            return ConstantFolder.foldDeferringErrors(bound, context, limit);
         }
     }
 

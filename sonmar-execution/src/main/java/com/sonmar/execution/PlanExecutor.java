@@ -28,6 +28,7 @@ import com.sonmar.execution.sort.TopNBuffer;
 import com.sonmar.execution.window.RankLimit;
 import com.sonmar.execution.window.WindowEvaluator;
 import com.sonmar.functions.evaluate.ConstantFolder;
+import com.sonmar.functions.evaluate.FoldingLimit;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
@@ -111,12 +112,14 @@ public final class PlanExecutor {
                 new ApplyExecutor(new Subplans(order), context, apply).executeFiltered(predicate);
             case PlanNode.Filter filter ->
                 executeFilterInput(filter, order)
-                        .mapBranches(branch -> branch.addStep(
-                                new Pipeline.FilterStep(branch.bindExpression(filter.predicate(), context))));
+                        .mapBranches(branch -> branch.addStep(new Pipeline.FilterStep(
+                                branch.bindExpression(filter.predicate(), context, createFoldingLimit()))));
             case PlanNode.Project project ->
-                checkInlinedSize(project, executeNode(project.input(), order))
-                        .mapBranches(branch -> branch.withOutputs(Plans.rewriteAll(
-                                project.expressions(), expression -> branch.bindExpression(expression, context))));
+                checkInlinedSize(project, executeNode(project.input(), order)).mapBranches(branch -> {
+                    FoldingLimit limit = createFoldingLimit();
+                    return branch.withOutputs(Plans.rewriteAll(
+                            project.expressions(), expression -> branch.bindExpression(expression, context, limit)));
+                });
             case PlanNode.Sort sort -> executeNode(sort.input()).mapBranches(branch -> sortBranch(branch, sort.keys()));
             case PlanNode.Aggregate aggregate
             when aggregate.aggregates().stream().anyMatch(CollectingAggregateExecutor::isCollecting) ->
@@ -388,14 +391,18 @@ public final class PlanExecutor {
                         && Plans.containsNode(node, PlanNode.Scan.class::isInstance));
     }
 
+    private FoldingLimit createFoldingLimit() {
+        return new FoldingLimit(budget::reserveTransientBytes);
+    }
+
     /** A subquery is folded when it runs, so that one that no row needs raises no error. */
-    private PlanNode foldConstants(PlanNode plan) {
+    private PlanNode foldConstants(PlanNode plan, FoldingLimit limit) {
         Iterator<Boolean> isFolded =
                 Stream.iterate(true, _ -> !(plan instanceof PlanNode.Apply)).iterator();
         PlanNode folded = Plans.rewriteNode(
                 plan,
-                input -> isFolded.next() ? foldConstants(input) : input,
-                expression -> ConstantFolder.fold(expression, context));
+                input -> isFolded.next() ? foldConstants(input, limit) : input,
+                expression -> ConstantFolder.fold(expression, context, limit));
         return folded instanceof PlanNode.Join join ? ConstantJoins.inlineTimeBounds(join, context) : folded;
     }
 
@@ -418,7 +425,7 @@ public final class PlanExecutor {
 
         @Override
         public PlanNode preparePlan(PlanNode plan) {
-            return PredicatePushdown.pushPredicates(foldConstants(plan));
+            return PredicatePushdown.pushPredicates(foldConstants(plan, createFoldingLimit()));
         }
 
         @Override

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.DoublePredicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -123,6 +124,11 @@ class LargeQueryTest {
         try (SqlClient client = new SqlClient(cluster.openConnection())) {
             client.assertFails("53200", "SELECT length(replace(repeat('a', 5000), 'a', repeat('b', 1000000)))");
             client.assertFails("53200", "SELECT lag(repeat('a', 1000000)) OVER (ORDER BY id)" + rows);
+            String constants = LongStream.range(0, 400)
+                    .mapToObj(index -> "repeat(%1$s, " + (3_000_000 + index) + ")")
+                    .collect(Collectors.joining(", "));
+            client.assertFails("53200", "SELECT " + constants.formatted("'x'"));
+            client.assertFails("53200", "SELECT " + constants.formatted("x") + " FROM (SELECT 'x' AS x FROM items) s");
         }
         assertThat(startQuery(
                                 "SELECT sum(length(m)) FROM (SELECT max(repeat('a', 1000000)) m FROM items WHERE id < 600 GROUP BY id) g")

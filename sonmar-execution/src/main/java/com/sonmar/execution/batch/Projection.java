@@ -33,9 +33,7 @@ public final class Projection {
     private final boolean[] isComputed;
 
     public Projection(List<Expression> expressions, EvaluationContext context) {
-        evaluators = expressions.stream()
-                .map(expression -> ExpressionCompiler.compile(expression, context))
-                .toList();
+        evaluators = ExpressionCompiler.compileAll(expressions, context);
         isComputed = new boolean[expressions.size()];
         for (int index = 0; index < isComputed.length; index++) {
             isComputed[index] = !(expressions.get(index) instanceof Expression.ColumnReference);

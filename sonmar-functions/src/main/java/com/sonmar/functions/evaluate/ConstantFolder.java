@@ -30,8 +30,10 @@ public final class ConstantFolder {
     private final EvaluationContext context;
 
     private final boolean defersErrors;
+    private final FoldingLimit limit;
 
-    private ConstantFolder(EvaluationContext context, boolean defersErrors) {
+    private ConstantFolder(EvaluationContext context, boolean defersErrors, FoldingLimit limit) {
+        this.limit = limit;
         this.defersErrors = defersErrors;
         this.context = context;
     }
@@ -41,12 +43,21 @@ public final class ConstantFolder {
      * and, where that is exact, no cast on the left, so that it can prune files.
      */
     public static Expression fold(Expression expression, EvaluationContext context) {
-        return new ConstantFolder(context, false).foldNode(expression);
+        return fold(expression, context, new FoldingLimit());
+    }
+
+    /** Folds one of several expressions that share {@code limit}. */
+    public static Expression fold(Expression expression, EvaluationContext context, FoldingLimit limit) {
+        return new ConstantFolder(context, false, limit).foldNode(expression);
     }
 
     /** Like {@link #fold}, but a constant subexpression that fails raises its error only if a row reaches it. */
     public static Expression foldDeferringErrors(Expression expression, EvaluationContext context) {
-        return new ConstantFolder(context, true).foldNode(expression);
+        return foldDeferringErrors(expression, context, new FoldingLimit());
+    }
+
+    public static Expression foldDeferringErrors(Expression expression, EvaluationContext context, FoldingLimit limit) {
+        return new ConstantFolder(context, true, limit).foldNode(expression);
     }
 
     /** Returns the value of an expression without column references or parameters. */
@@ -64,6 +75,7 @@ public final class ConstantFolder {
     }
 
     private Expression foldNode(Expression expression) {
+        limit.addNode(expression);
         return switch (expression) {
             case Expression.ColumnReference _, Constant _, Expression.Parameter _, Expression.Volatile _ -> expression;
             case Logical logical when logical.operator() != LogicalOperator.NOT -> foldLogical(logical);
@@ -71,7 +83,13 @@ public final class ConstantFolder {
             case Coalesce coalesce -> foldCoalesce(coalesce);
             default -> {
                 List<Expression> children = Transforms.mapList(Expressions.getChildren(expression), this::foldNode);
-                yield foldOperation(Expressions.withChildren(expression, children), children);
+                Expression folded = foldOperation(Expressions.withChildren(expression, children), children);
+                // The size of a parsed literal, such as an array, is proportional to its text.
+                if (folded instanceof Constant
+                        && !(expression instanceof Expression.Cast cast && cast.operand() instanceof Constant)) {
+                    limit.addResult(folded, children);
+                }
+                yield folded;
             }
         };
     }

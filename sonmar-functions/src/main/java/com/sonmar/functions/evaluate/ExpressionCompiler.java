@@ -1,10 +1,12 @@
 package com.sonmar.functions.evaluate;
 
+import com.google.common.collect.Sets;
 import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorTooLargeException;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.TypeKind;
@@ -23,13 +25,19 @@ import com.sonmar.functions.scalar.CallSite;
 import com.sonmar.functions.scalar.Casts;
 import com.sonmar.functions.scalar.Kernel;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles expressions without parameters into vectorized evaluators and filters. */
 public final class ExpressionCompiler {
     /** Each argument's size is bounded by itself. The further arguments of a call are also bounded together. */
     private static final int MAX_UNCOUNTED_ARGUMENT_COUNT = 4;
+
+    /** Of the further arguments of one row. A function holds several copies of them. */
+    private static final long MAX_ROW_ARGUMENT_BYTES =
+            Math.max(2 * GrowthLimit.MAX_GROWTH_BYTES, HeapLimit.COMPUTED_ROW.getBytes() / 4);
 
     private final EvaluationContext context;
     /** False below a {@link DictionaryEvaluator}, whose input has no dictionary that is worth using. */
@@ -42,6 +50,13 @@ public final class ExpressionCompiler {
 
     public static Evaluator compile(Expression expression, EvaluationContext context) {
         return compileFolded(ConstantFolder.fold(expression, context), context);
+    }
+
+    /** Compiles expressions whose constants are bounded together. */
+    public static List<Evaluator> compileAll(List<Expression> expressions, EvaluationContext context) {
+        FoldingLimit limit = new FoldingLimit();
+        return Transforms.mapList(
+                expressions, expression -> compileFolded(ConstantFolder.fold(expression, context, limit), context));
     }
 
     public static RowFilter compileFilter(Expression predicate, EvaluationContext context) {
@@ -195,19 +210,41 @@ public final class ExpressionCompiler {
 
     private Evaluator applyKernel(Kernel kernel, List<Expression> arguments) {
         Evaluator[] evaluators = arguments.stream().map(this::createEvaluator).toArray(Evaluator[]::new);
+        boolean[] isFirstUse = findFirstUses(arguments);
         return (batch, rows, count) -> {
             Vector[] values = new Vector[evaluators.length];
             long computedBytes = 0;
             for (int i = 0; i < values.length; i++) {
                 values[i] = evaluators[i].evaluate(batch, rows, count);
-                if (i >= MAX_UNCOUNTED_ARGUMENT_COUNT && count > 1 && !(arguments.get(i) instanceof ColumnReference)) {
-                    computedBytes += values[i].getSizeInBytes();
-                    if (computedBytes > GrowthLimit.MAX_GROWTH_BYTES) {
+                if (i >= MAX_UNCOUNTED_ARGUMENT_COUNT
+                        && (!isFirstUse[i] || (count > 1 && arguments.get(i) instanceof Constant))) {
+                    computedBytes += count > 1 && !(arguments.get(i) instanceof ColumnReference)
+                            ? values[i].getSizeInBytes()
+                            : values[i].getFlatSizeInBytes();
+                    if (computedBytes > (count > 1 ? GrowthLimit.MAX_GROWTH_BYTES : MAX_ROW_ARGUMENT_BYTES)) {
                         throw new VectorTooLargeException();
                     }
                 }
             }
             return kernel.apply(values, count);
         };
+    }
+
+    /** Returns whether each of {@code arguments} is the first use of a column or a constant, whose value exists before the call. */
+    private static boolean[] findFirstUses(List<Expression> arguments) {
+        boolean[] isFirstUse = new boolean[arguments.size()];
+        if (isFirstUse.length > MAX_UNCOUNTED_ARGUMENT_COUNT) {
+            Set<ColumnReference> columns = new HashSet<>();
+            Set<Object> constants = Sets.newIdentityHashSet();
+            for (int i = 0; i < isFirstUse.length; i++) {
+                isFirstUse[i] = switch (arguments.get(i)) {
+                    case ColumnReference column -> columns.add(column);
+                    case Constant(Value value) ->
+                        value.object() == null || value.object() instanceof Long || constants.add(value.object());
+                    default -> false;
+                };
+            }
+        }
+        return isFirstUse;
     }
 }

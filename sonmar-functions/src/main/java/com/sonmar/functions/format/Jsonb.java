@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.functions.numeric.Numerics;
 import java.io.IOException;
@@ -45,6 +46,9 @@ public final class Jsonb {
     private static final int VALUE_BYTES = 56;
 
     private static final int MEMBER_BYTES = 88;
+
+    /** No tree has more values. */
+    public static final long MAX_VALUE_COUNT = HeapLimit.PARSED_JSONB.getBytes() / VALUE_BYTES;
 
     /** What one call of {@link #parse} has allocated. */
     private static final class TreeSize {

@@ -80,7 +80,7 @@ enum JsonPathMode {
         return (context, current) -> {
             List<Object> rightItems = new ArrayList<>();
             Set<Truth> results = EnumSet.of(Truth.FALSE);
-            boolean isValid = right.tryFindItems(context, current, rightItems::add)
+            boolean isValid = right.tryFindItems(context, current, JsonPath.createCollector(rightItems))
                     && leftItems.tryFindItems(context, current, item -> {
                         Futures.checkInterrupted();
                         rightItems.forEach(other -> results.add(test.apply(item, other)));

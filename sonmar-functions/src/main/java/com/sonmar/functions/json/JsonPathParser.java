@@ -106,7 +106,9 @@ final class JsonPathParser {
             expect(")");
             return (context, current) -> {
                 List<Object> items = new ArrayList<>();
-                return path.tryFindItems(context, current, items::add) ? Truth.of(!items.isEmpty()) : Truth.UNKNOWN;
+                return path.tryFindItems(context, current, JsonPath.createCollector(items))
+                        ? Truth.of(!items.isEmpty())
+                        : Truth.UNKNOWN;
             };
         }
         JsonCondition inner = parseParenthesizedCondition();

@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 /** Divides one match among the groups by PostgreSQL's rule: from left to right, each part takes its longest or shortest range that lets the rest match. */
 final class GroupFinder {
     private final String text;
-    private final List<@Nullable String> groups;
+    private final List<Regex.@Nullable Match> groups;
 
     /** The results replace the null elements of {@code groups}. */
-    GroupFinder(String text, List<@Nullable String> groups) {
+    GroupFinder(String text, List<Regex.@Nullable Match> groups) {
         this.text = text;
         this.groups = groups;
     }
@@ -21,7 +21,7 @@ final class GroupFinder {
         switch (node.getStructure()) {
             case RegexNode.NoGroups _ -> {}
             case RegexNode.Group(int number, RegexNode body) -> {
-                groups.set(number, text.substring(start, end));
+                groups.set(number, new Regex.Match(start, end));
                 assignGroups(body, start, end);
             }
             case RegexNode.Sequence(RegexNode first, RegexNode rest) -> {

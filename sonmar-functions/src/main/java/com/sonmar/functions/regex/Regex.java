@@ -1,11 +1,16 @@
 package com.sonmar.functions.regex;
 
+import com.google.common.collect.Lists;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A regular expression with PostgreSQL's syntax and results. A DFA matches it, so back references and lookaround are refused. It is thread-safe. */
@@ -13,25 +18,32 @@ public final class Regex {
     private static final int MAX_LENGTH = 32_768;
     private static final Pattern EMBEDDED_FLAGS = Pattern.compile("\\(\\?([a-z]+)\\)");
 
-    private final RegexNode root;
-    /** Accepts each prefix of a text that ends with a match. */
-    private final Automaton search;
+    /** A short pattern can expand to megabytes, and a statement can have thousands of patterns. */
+    private final Supplier<Program> program;
 
-    private final int groupCount;
+    /** @param search accepts each prefix of a text that ends with a match */
+    private record Program(RegexNode root, Automaton search, int groupCount) {}
 
     public Regex(String regex, String flags) {
         if (regex.length() > MAX_LENGTH) {
             throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
                     "a regular expression of %d characters exceeds the limit of %d", regex.length(), MAX_LENGTH);
         }
+        program = new SoftSupplier<>(() -> compileProgram(regex, flags));
+        // Raises the errors of the pattern.
+        Program _ = program.get();
+    }
+
+    private static Program compileProgram(String regex, String flags) {
+        Futures.checkInterrupted();
         Matcher embedded = EMBEDDED_FLAGS.matcher(regex);
         RegexParser parser = embedded.lookingAt()
                 ? createParser(regex.substring(embedded.end()), flags + embedded.group(1))
                 : createParser(regex, flags);
-        root = parser.parseRegex();
-        search = new Automaton(
+        RegexNode root = parser.parseRegex();
+        Automaton search = new Automaton(
                 new Term.Concatenation(new Term.Repeat(Term.ANY_CHARACTER, 0, Term.UNBOUNDED), root.getTerm()));
-        groupCount = parser.getGroupCount();
+        return new Program(root, search, parser.getGroupCount());
     }
 
     /** A match at {@code [start, end)}. */
@@ -41,32 +53,48 @@ public final class Regex {
         return findFirstEnd(text, 0) >= 0;
     }
 
-    /** Returns the first {@code maxCount} matches from the index {@code start} on. */
-    public List<Match> findMatches(String text, int start, int maxCount) {
-        List<Match> matches = new ArrayList<>();
-        int index = start;
-        while (matches.size() < maxCount && index <= text.length() && findFirstEnd(text, index) >= 0) {
-            int end = root.findPreferredEnd(text, index);
-            while (end < 0) {
-                index = text.offsetByCodePoints(index, 1);
-                end = root.findPreferredEnd(text, index);
-            }
-            matches.add(new Match(index, end));
-            index = end > index ? end : end < text.length() ? text.offsetByCodePoints(end, 1) : end + 1;
-        }
-        return matches;
+    /** Returns the first {@code maxCount} matches from the index {@code start} on. They are computed lazily. */
+    public Stream<Match> findMatches(String text, int start, int maxCount) {
+        return Stream.iterate(findMatch(text, start), Optional::isPresent, previous -> {
+                    Match match = previous.orElseThrow();
+                    int end = match.end();
+                    return findMatch(
+                            text,
+                            end > match.start()
+                                    ? end
+                                    : end < text.length() ? text.offsetByCodePoints(end, 1) : end + 1);
+                })
+                .limit(maxCount)
+                .map(Optional::orElseThrow);
     }
 
-    /** Returns the whole match and then each group, which is null if it has no part in the match. */
+    private Optional<Match> findMatch(String text, int start) {
+        if (start > text.length() || findFirstEnd(text, start) < 0) {
+            return Optional.empty();
+        }
+        RegexNode root = program.get().root();
+        int index = start;
+        int end = root.findPreferredEnd(text, index);
+        while (end < 0) {
+            index = text.offsetByCodePoints(index, 1);
+            end = root.findPreferredEnd(text, index);
+        }
+        return Optional.of(new Match(index, end));
+    }
+
+    /** Returns the whole match and then each group, which is null if it has no part in the match. Each access copies the group's text. */
     public List<@Nullable String> findGroups(String text, Match match) {
-        List<@Nullable String> groups = new ArrayList<@Nullable String>(Collections.nCopies(groupCount + 1, null));
-        groups.set(0, text.substring(match.start(), match.end()));
-        new GroupFinder(text, groups).assignGroups(root, match.start(), match.end());
-        return groups;
+        Program current = program.get();
+        List<@Nullable Match> groups =
+                new ArrayList<@Nullable Match>(Collections.nCopies(current.groupCount() + 1, null));
+        groups.set(0, match);
+        new GroupFinder(text, groups).assignGroups(current.root(), match.start(), match.end());
+        return Lists.<@Nullable Match, @Nullable String>transform(
+                groups, group -> group == null ? null : text.substring(group.start(), group.end()));
     }
 
     private int findFirstEnd(String text, int start) {
-        return search.visitEnds(text, start, text.length(), _ -> true);
+        return program.get().search().visitEnds(text, start, text.length(), _ -> true);
     }
 
     /** Of two flags that contradict each other, the later one counts. */

@@ -1,6 +1,5 @@
 package com.sonmar.functions.regex;
 
-import com.google.common.base.Suppliers;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
@@ -37,7 +36,7 @@ final class RegexNode {
         this.term = term;
         this.preference = preference;
         this.structure = structure;
-        automaton = Suppliers.memoize(() -> new Automaton(term));
+        automaton = new SoftSupplier<>(() -> new Automaton(term));
     }
 
     Term getTerm() {

@@ -62,9 +62,9 @@ final class ArrayEditFunctions {
                 registry.define("array_replace"),
                 List.of(ParameterKind.ARRAY, ParameterKind.ELEMENT, ParameterKind.ELEMENT),
                 null,
-                type -> skipNullArray(row -> streamElements(row, 0)
-                        .map(element -> isSought(type, element, row) ? row.findObject(2) : element)
-                        .toList()));
+                type -> skipNullArray(row -> row.getResultLimit()
+                        .collectElements(streamElements(row, 0)
+                                .map(element -> isSought(type, element, row) ? row.findObject(2) : element))));
         defineSearch(
                 registry.define("array_position"),
                 arrayAndElement,

@@ -28,7 +28,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntBinaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -125,10 +124,8 @@ final class ArrayFunctions {
         }
     }
 
-    static List<@Nullable ByteString> toTextArray(List<? extends @Nullable String> texts) {
-        return texts.stream()
-                .<@Nullable ByteString>map(text -> text == null ? null : ByteString.ofUtf8(text))
-                .toList();
+    static List<@Nullable Object> toTextArray(Stream<? extends @Nullable String> texts, Row row) {
+        return row.getResultLimit().collectElements(texts.map(text -> text == null ? null : ByteString.ofUtf8(text)));
     }
 
     private static void defineBound(FunctionRegistry registry, String name, IntBinaryOperator function) {
@@ -154,10 +151,13 @@ final class ArrayFunctions {
             StringFunctions.checkAddedLength((long) row.getList(0).size()
                     * (row.getText(1).length() + Strings.nullToEmpty(nullText).length()));
             ArrayLimit.checkFractions(row.getList(0));
-            return row.getList(0).stream()
-                    .map(element -> element == null ? nullText : format.format(new Value(elementType, element)))
-                    .filter(Objects::nonNull)
-                    .collect(Collectors.joining(row.getText(1)));
+            return row.getResultLimit()
+                    .joinTexts(
+                            row.getList(0).stream()
+                                    .map(element -> element == null
+                                            ? nullText
+                                            : format.format(new Value(elementType, element))),
+                            row.getText(1));
         });
     }
 

@@ -44,7 +44,7 @@ final class CatalogFunctions {
                 "parse_ident",
                 List.of(TEXT),
                 DataType.ofArray(TEXT),
-                row -> ArrayFunctions.toTextArray(Identifiers.parseQualifiedName(row.getText(0))));
+                row -> ArrayFunctions.toTextArray(Identifiers.parseQualifiedName(row.getText(0)).stream(), row));
         registry.define("format_type")
                 .withParameters(OID, INTEGER)
                 .withResult(TEXT)

@@ -8,7 +8,6 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.scalar.ScalarFunction.Trait;
 import java.util.List;
@@ -92,7 +91,7 @@ final class CharacterFunctions {
     }
 
     /** A null delimiter splits into characters. */
-    private static @Nullable List<@Nullable ByteString> splitText(Row row) {
+    private static @Nullable List<@Nullable Object> splitText(Row row) {
         if (row.findObject(0) == null) {
             return null;
         }
@@ -103,7 +102,7 @@ final class CharacterFunctions {
                 : row.getText(1).isEmpty()
                         ? Stream.of(text)
                         : Splitter.on(row.getText(1)).splitToStream(text);
-        return fields.<@Nullable ByteString>map(field -> field.equals(nullText) ? null : ByteString.ofUtf8(field))
-                .toList();
+        return ArrayFunctions.toTextArray(
+                fields.<@Nullable String>map(field -> field.equals(nullText) ? null : field), row);
     }
 }

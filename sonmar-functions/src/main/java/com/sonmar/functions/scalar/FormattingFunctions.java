@@ -2,6 +2,7 @@ package com.sonmar.functions.scalar;
 
 import static com.sonmar.common.type.DataType.TEXT;
 
+import com.google.common.base.Strings;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
@@ -17,10 +18,9 @@ import com.sonmar.functions.time.SqlTimeZone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,23 +28,23 @@ import org.jspecify.annotations.Nullable;
 final class FormattingFunctions {
     private static final Pattern SPECIFIER = Pattern.compile("%(?:(\\d{1,6})\\$)?(-?)(\\d{0,6})(.?)", Pattern.DOTALL);
 
+    /** A compiled template takes about 80 bytes for each character. */
+    private static final int MAX_TEMPLATE_LENGTH = 4096;
+
     private FormattingFunctions() {}
 
     static void register(FunctionRegistry registry) {
-        defineVariadic(
-                registry,
-                "concat",
-                texts -> texts.stream().filter(Objects::nonNull).collect(Collectors.joining()));
+        defineVariadic(registry, "concat", (texts, limit) -> limit.joinTexts(texts.stream(), ""));
         defineVariadic(
                 registry,
                 "concat_ws",
-                texts -> texts.getFirst() instanceof String separator
-                        ? texts.stream().skip(1).filter(Objects::nonNull).collect(Collectors.joining(separator))
+                (texts, limit) -> texts.getFirst() instanceof String separator
+                        ? limit.joinTexts(texts.stream().skip(1), separator)
                         : null);
         defineVariadic(
                 registry,
                 "format",
-                texts -> texts.getFirst() instanceof String template ? format(template, texts) : null);
+                (texts, limit) -> texts.getFirst() instanceof String template ? format(template, texts, limit) : null);
         registry.define("quote_ident")
                 .withParameters(TEXT)
                 .withResult(TEXT)
@@ -72,7 +72,7 @@ final class FormattingFunctions {
                     .withResult(TEXT)
                     .withTraits(DateArithmeticFunctions.getTraits(type))
                     .implement(site -> Kernels.specializeOn(site, 1, text -> {
-                        DateTemplate template = new DateTemplate(text.toString());
+                        DateTemplate template = new DateTemplate(checkTemplate(text));
                         SqlTimeZone zone = DateArithmeticFunctions.getZone(site, type);
                         return Kernels.mapRows(
                                 TEXT, row -> text.toString().isEmpty() ? null : template.format(row.getLong(0), zone));
@@ -83,7 +83,7 @@ final class FormattingFunctions {
                 .withResult(DataType.TIMESTAMPTZ)
                 .withTraits(Trait.USES_TIME_ZONE)
                 .implement(site -> Kernels.specializeOn(site, 1, text -> {
-                    DateTemplate template = new DateTemplate(text.toString());
+                    DateTemplate template = new DateTemplate(checkTemplate(text));
                     SqlTimeZone zone = site.getTimeZone();
                     return Kernels.mapRows(
                             DataType.TIMESTAMPTZ, row -> template.parse(TypeKind.TIMESTAMPTZ, row.getText(0), zone));
@@ -92,7 +92,7 @@ final class FormattingFunctions {
                 .withParameters(TEXT, TEXT)
                 .withResult(DataType.DATE)
                 .implement(site -> Kernels.specializeOn(site, 1, text -> {
-                    DateTemplate template = new DateTemplate(text.toString());
+                    DateTemplate template = new DateTemplate(checkTemplate(text));
                     return Kernels.mapRows(
                             DataType.DATE, row -> template.parse(TypeKind.DATE, row.getText(0), SqlTimeZone.UTC));
                 }));
@@ -114,7 +114,7 @@ final class FormattingFunctions {
                     .withParameters(type, TEXT)
                     .withResult(TEXT)
                     .implement(site -> Kernels.specializeOn(site, 1, text -> {
-                        NumberTemplate template = new NumberTemplate(text.toString());
+                        NumberTemplate template = new NumberTemplate(checkTemplate(text));
                         return Kernels.mapRows(
                                 TEXT,
                                 row -> row.getObject(0) instanceof Double number
@@ -126,15 +126,26 @@ final class FormattingFunctions {
                 .withParameters(DataType.INTERVAL, TEXT)
                 .withResult(TEXT)
                 .implement(site -> Kernels.specializeOn(site, 1, text -> {
-                    DateTemplate template = new DateTemplate(text.toString());
+                    DateTemplate template = new DateTemplate(checkTemplate(text));
                     return Kernels.mapRows(
                             TEXT, row -> text.toString().isEmpty() ? null : template.format(row.getInterval(0)));
                 }));
     }
 
+    private static String checkTemplate(Object template) {
+        String text = template.toString();
+        if (text.length() > MAX_TEMPLATE_LENGTH) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
+                    "a template of %d characters exceeds the limit of %d", text.length(), MAX_TEMPLATE_LENGTH);
+        }
+        return text;
+    }
+
     /** Defines a function of the output texts of one or more arguments. */
     private static void defineVariadic(
-            FunctionRegistry registry, String name, Function<List<@Nullable String>, @Nullable String> function) {
+            FunctionRegistry registry,
+            String name,
+            BiFunction<List<@Nullable String>, ResultLimit, @Nullable String> function) {
         registry.define(name)
                 .withTraits(Trait.ACCEPTS_NULL, Trait.USES_TIME_ZONE)
                 .withTypeRule(types -> types.isEmpty() ? null : acceptAnyTypes(types, TEXT))
@@ -142,15 +153,18 @@ final class FormattingFunctions {
                     TextFormat format = new TextFormat(site.context());
                     return Kernels.mapNullableRows(TEXT, row -> {
                         List<@Nullable String> texts = new ArrayList<>();
+                        long length = 0;
                         for (int i = 0; i < row.getArgumentCount(); i++) {
                             texts.add(format.format(new Value(site.getType(i), row.findObject(i))));
+                            length += Strings.nullToEmpty(texts.getLast()).length();
+                            row.getResultLimit().checkSize(length);
                         }
-                        return function.apply(texts);
+                        return function.apply(texts, row.getResultLimit());
                     });
                 });
     }
 
-    private static String format(String template, List<@Nullable String> arguments) {
+    private static String format(String template, List<@Nullable String> arguments, ResultLimit limit) {
         StringBuilder result = new StringBuilder();
         Matcher specifier = SPECIFIER.matcher(template);
         int index = 0;
@@ -169,7 +183,7 @@ final class FormattingFunctions {
                     " ",
                     Integer.parseInt("0" + specifier.group(3))
                             - text.codePoints().count());
-            result.append(specifier.group(2).isEmpty() ? padding + text : text + padding);
+            limit.appendText(result, specifier.group(2).isEmpty() ? padding + text : text + padding);
         }
         return specifier.appendTail(result).toString();
     }

@@ -56,6 +56,10 @@ public final class FunctionRegistry {
         return Collections.unmodifiableList(INSTANCE.overloadsByName.getOrDefault(name, List.of()));
     }
 
+    static Set<String> getNames() {
+        return Collections.unmodifiableSet(INSTANCE.overloadsByName.keySet());
+    }
+
     public static boolean hasVolatileOverload(String name) {
         return INSTANCE.volatileNames.contains(name);
     }

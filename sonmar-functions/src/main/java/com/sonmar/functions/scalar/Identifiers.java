@@ -17,6 +17,8 @@ public final class Identifiers {
     private static final Pattern NAME_PART = Pattern.compile(
             "\\G\\s*+(?:\"((?:[^\"]++|\"\")++)\"|([A-Za-z_\\P{ASCII}][\\w$\\P{ASCII}]*+))\\s*+(\\.|\\z)");
 
+    private static final int PART_BYTES = 48;
+
     private Identifiers() {}
 
     public static String quoteIdentifier(String name) {
@@ -29,6 +31,7 @@ public final class Identifiers {
     static List<String> parseQualifiedName(String text) {
         List<String> parts = new ArrayList<>();
         for (Matcher part = NAME_PART.matcher(text); part.find(); ) {
+            StringFunctions.checkAddedLength((long) PART_BYTES * parts.size());
             parts.add(
                     part.group(1) == null
                             ? Ascii.toLowerCase(part.group(2))

@@ -17,18 +17,18 @@ import com.sonmar.functions.format.TextFormat;
 import com.sonmar.functions.scalar.ScalarFunction.Trait;
 import java.util.List;
 import java.util.Objects;
-import java.util.StringJoiner;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Functions that convert SQL values to {@code json} and {@code jsonb}. */
 final class JsonConstructors {
     private final TextFormat format;
+    private final ResultLimit limit;
 
-    private JsonConstructors(TextFormat format) {
+    private JsonConstructors(TextFormat format, ResultLimit limit) {
+        this.limit = limit;
         this.format = format;
     }
 
@@ -46,7 +46,7 @@ final class JsonConstructors {
                     type,
                     _ -> true,
                     (writer, values) ->
-                            values.stream().map(writer::toJson).collect(Collectors.joining(", ", "[", "]")));
+                            "[" + writer.limit.joinTexts(values.stream().map(writer::toJson), ", ") + "]");
             define(
                     registry,
                     type + "_build_object",
@@ -77,12 +77,12 @@ final class JsonConstructors {
                 .withTypeRule(types ->
                         acceptsCount.test(types.size()) ? FormattingFunctions.acceptAnyTypes(types, result) : null)
                 .implement(site -> {
-                    JsonConstructors writer = new JsonConstructors(new TextFormat(site.context()));
+                    TextFormat format = new TextFormat(site.context());
                     return Kernels.mapNullableRows(result, row -> {
                         JsonbMemory memory =
                                 result.equals(JSONB) ? row.reserveJsonText(0, row.getArgumentCount()) : null;
                         String json = function.apply(
-                                writer,
+                                new JsonConstructors(format, row.getResultLimit()),
                                 IntStream.range(0, row.getArgumentCount())
                                         .mapToObj(i -> new Value(site.getType(i), row.findObject(i)))
                                         .toList());
@@ -96,24 +96,26 @@ final class JsonConstructors {
             throw SqlState.INVALID_PARAMETER_VALUE.toException(
                     "argument list must have an even number of elements, but has %d", keysAndValues.size());
         }
-        StringJoiner members = new StringJoiner(comma, "{", "}");
+        StringBuilder members = new StringBuilder("{");
         for (List<Value> member : Lists.partition(keysAndValues, 2)) {
             String key = toJson(member.getFirst());
             if (key.equals("null") || key.startsWith("[") || key.startsWith("{")) {
                 throw SqlState.INVALID_PARAMETER_VALUE.toException("%s is not valid as a JSON key", key);
             }
-            members.add((key.startsWith("\"") ? key : '"' + key + '"') + colon + toJson(member.getLast()));
+            members.append(members.length() == 1 ? "" : comma)
+                    .append(key.startsWith("\"") ? key : '"' + key + '"')
+                    .append(colon);
+            limit.appendText(members, toJson(member.getLast()));
         }
-        return members.toString();
+        return members.append('}').toString();
     }
 
     private String toJson(Value value) {
         if (value.object() instanceof List<?> elements) {
             ArrayLimit.checkFractions(elements);
             DataType elementType = Objects.requireNonNull(value.type().elementType());
-            return elements.stream()
-                    .map(element -> toJson(new Value(elementType, element)))
-                    .collect(Collectors.joining(",", "[", "]"));
+            return "[" + limit.joinTexts(elements.stream().map(element -> toJson(new Value(elementType, element))), ",")
+                    + "]";
         }
         String text = format.format(value);
         if (text == null) {

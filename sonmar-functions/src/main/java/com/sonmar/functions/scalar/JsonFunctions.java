@@ -5,7 +5,8 @@ import static com.sonmar.common.type.DataType.JSON;
 import static com.sonmar.common.type.DataType.JSONB;
 import static com.sonmar.common.type.DataType.TEXT;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.ByteString;
@@ -90,9 +91,10 @@ final class JsonFunctions {
                 throw SqlState.INVALID_PARAMETER_VALUE.toException(
                         "cannot call %s on a JSON %s", name, Jsonb.getTypeName(JsonbFunctions.readTree(row, 0)));
             }
-            return Lists.partition(value.listChildren(), entrySize).stream()
-                    .map(column)
-                    .toList();
+            return row.getResultLimit()
+                    .collectElements(Streams.stream(
+                                    Iterators.partition(value.streamChildren().iterator(), entrySize))
+                            .map(column));
         });
     }
 

@@ -20,7 +20,7 @@ final class JsonPathFunctions {
     private static final List<DataType> PARAMETERS = List.of(JSONB, TEXT, JSONB, BOOLEAN);
 
     /** @param isComplete false if a suppressed error ended the path */
-    private record Matches(List<Object> items, boolean isSilent, boolean isComplete) {
+    private record Matches(List<Object> items, boolean isSilent, boolean isComplete, ResultLimit limit) {
         @Nullable
         Boolean hasItems() {
             return isComplete ? !items.isEmpty() : null;
@@ -31,8 +31,12 @@ final class JsonPathFunctions {
             return items.isEmpty() ? null : Jsonb.format(items.getFirst());
         }
 
-        List<ByteString> formatItems() {
-            return items.stream().map(Jsonb::format).map(ByteString::ofUtf8).toList();
+        List<@Nullable Object> formatItems() {
+            return limit.collectElements(items.stream().map(Jsonb::format).map(ByteString::ofUtf8));
+        }
+
+        String formatArray() {
+            return "[" + limit.joinTexts(items.stream().map(Jsonb::format), ", ") + "]";
         }
 
         @Nullable
@@ -55,7 +59,7 @@ final class JsonPathFunctions {
         defineFunction(registry, "jsonb_path_exists", BOOLEAN, Matches::hasItems);
         defineFunction(registry, "jsonb_path_match", BOOLEAN, Matches::toBoolean);
         defineFunction(registry, "jsonb_path_query rows", DataType.ofArray(JSONB), Matches::formatItems);
-        defineFunction(registry, "jsonb_path_query_array", JSONB, matches -> Jsonb.format(matches.items()));
+        defineFunction(registry, "jsonb_path_query_array", JSONB, Matches::formatArray);
         defineFunction(registry, "jsonb_path_query_first", JSONB, Matches::formatFirstItem);
     }
 
@@ -83,9 +87,13 @@ final class JsonPathFunctions {
                 new JsonPath.Context(JsonbFunctions.readTree(row, 0), isOperator ? _ -> Jsonb.NULL : valuesByName::get);
         List<Object> items = new ArrayList<>();
         if (isOperator || (row.getArgumentCount() > 3 && row.getLong(3) != 0)) {
-            return new Matches(items, true, path.tryFindItems(context, context.root(), items::add));
+            return new Matches(
+                    items,
+                    true,
+                    path.tryFindItems(context, context.root(), JsonPath.createCollector(items)),
+                    row.getResultLimit());
         }
-        path.findItems(context, context.root(), items::add);
-        return new Matches(items, false, true);
+        path.findItems(context, context.root(), JsonPath.createCollector(items));
+        return new Matches(items, false, true, row.getResultLimit());
     }
 }

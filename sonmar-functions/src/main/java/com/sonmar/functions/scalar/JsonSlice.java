@@ -3,9 +3,10 @@ package com.sonmar.functions.scalar;
 import com.google.common.primitives.Bytes;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.functions.format.Jsonb;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The valid JSON value {@code data[start, end)}. Its children are found by skipping bytes, without a parse. */
@@ -32,39 +33,62 @@ record JsonSlice(byte[] data, int start, int end) {
     }
 
     /** Returns the elements of an array, or the keys and values of an object in turn. */
-    List<JsonSlice> listChildren() {
-        List<JsonSlice> children = new ArrayList<>();
-        int index = isObject() || isArray() ? start + 1 : end;
-        while (index < end - 1) {
-            if (isSeparator(data[index])) {
-                index++;
-            } else {
-                children.add(new JsonSlice(data, index, skipValue(index)));
-                index = children.getLast().end();
-            }
+    Stream<JsonSlice> streamChildren() {
+        return Stream.iterate(
+                        Optional.ofNullable(isObject() || isArray() ? findChild(start + 1) : null),
+                        Optional::isPresent,
+                        previous -> previous.map(child -> findChild(child.end())))
+                .map(Optional::orElseThrow);
+    }
+
+    /** Returns the first child that starts at {@code minIndex} or later. */
+    private @Nullable JsonSlice findChild(int minIndex) {
+        int index = minIndex;
+        while (index < end - 1 && isSeparator(data[index])) {
+            index++;
         }
-        return children;
+        return index < end - 1 ? new JsonSlice(data, index, skipValue(index)) : null;
     }
 
     /** Of duplicate keys, the last one counts. */
     @Nullable
     JsonSlice findMember(ByteString key) {
-        List<JsonSlice> children = isObject() ? listChildren() : List.of();
-        for (int index = children.size() - 2; index >= 0; index -= 2) {
-            if (key.equals(children.get(index).toText())) {
-                return children.get(index + 1);
+        JsonSlice match = null;
+        JsonSlice name = isObject() ? findChild(start + 1) : null;
+        while (name != null) {
+            JsonSlice value = Objects.requireNonNull(findChild(name.end()));
+            if (name.hasText(key.bytes())) {
+                match = value;
+            }
+            name = findChild(value.end());
+        }
+        return match;
+    }
+
+    /** Returns whether this string has the content {@code text}.  */
+    private boolean hasText(byte[] text) {
+        for (int index = 0; index < end - start - 2; index++) {
+            byte character = data[start + 1 + index];
+            if (character == '\\') {
+                return new ByteString(text).equals(toText());
+            }
+            if (index == text.length || character != text[index]) {
+                return false;
             }
         }
-        return null;
+        return text.length == end - start - 2;
     }
 
     /** A negative {@code index} counts from the end. */
     @Nullable
     JsonSlice findElement(int index) {
-        List<JsonSlice> children = isArray() ? listChildren() : List.of();
-        return index >= children.size() || index < -children.size()
+        if (!isArray()) {
+            return null;
+        }
+        long skippedCount = index < 0 ? index + streamChildren().count() : index;
+        return skippedCount < 0
                 ? null
-                : children.get(Math.floorMod(index, children.size()));
+                : streamChildren().skip(skippedCount).findFirst().orElse(null);
     }
 
     ByteString toJson() {

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +71,11 @@ final class JsonbEditFunctions {
                             readTree(row, 2)));
         }
         define(registry, "jsonb_strip_nulls", List.of(JSONB), (tree, _) -> stripNulls(tree));
-        registry.defineBoxed("jsonb_pretty", List.of(JSONB), TEXT, row -> formatIndented(readTree(row, 0), "\n"));
+        registry.defineBoxed("jsonb_pretty", List.of(JSONB), TEXT, row -> {
+            StringBuilder text = new StringBuilder();
+            appendIndented(text, readTree(row, 0), "\n", row.getResultLimit());
+            return text.toString();
+        });
     }
 
     private static void define(
@@ -180,19 +183,31 @@ final class JsonbEditFunctions {
     }
 
     /** {@code lineStart} is a newline and the indentation of {@code tree}. */
-    private static String formatIndented(@Nullable Object tree, String lineStart) {
+    private static void appendIndented(StringBuilder text, @Nullable Object tree, String lineStart, ResultLimit limit) {
         String childStart = lineStart + "    ";
-        return switch (Objects.requireNonNull(tree)) {
-            case Map<?, ?> members ->
-                copyMembers(members).entrySet().stream()
-                        .map(member -> childStart + Jsonb.format(member.getKey()) + ": "
-                                + formatIndented(member.getValue(), childStart))
-                        .collect(Collectors.joining(",", "{", lineStart + "}"));
-            case List<?> elements ->
-                elements.stream()
-                        .map(element -> childStart + formatIndented(element, childStart))
-                        .collect(Collectors.joining(",", "[", lineStart + "]"));
-            case Object scalar -> Jsonb.format(scalar);
-        };
+        String separator = "";
+        switch (Objects.requireNonNull(tree)) {
+            case Map<?, ?> members -> {
+                text.append('{');
+                for (Map.Entry<String, Object> member : copyMembers(members).entrySet()) {
+                    text.append(separator)
+                            .append(childStart)
+                            .append(Jsonb.format(member.getKey()))
+                            .append(": ");
+                    appendIndented(text, member.getValue(), childStart, limit);
+                    separator = ",";
+                }
+                limit.appendText(text, lineStart + "}");
+            }
+            case List<?> elements -> {
+                text.append('[');
+                for (Object element : elements) {
+                    appendIndented(text.append(separator).append(childStart), element, childStart, limit);
+                    separator = ",";
+                }
+                limit.appendText(text, lineStart + "]");
+            }
+            case Object scalar -> limit.appendText(text, Jsonb.format(scalar));
+        }
     }
 }

@@ -83,6 +83,6 @@ final class PatternFunctions {
                     case "\\" -> "";
                     default -> token.group();
                 })
-                .collect(Collectors.joining("", "^(?:", ")$"));
+                .collect(Collectors.collectingAndThen(Collectors.joining(), body -> "^(?:" + body + ")$"));
     }
 }

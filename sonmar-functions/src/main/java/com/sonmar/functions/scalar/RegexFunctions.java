@@ -6,12 +6,14 @@ import static com.sonmar.common.type.DataType.TEXT;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
+import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.regex.Regex;
 import com.sonmar.functions.regex.Regex.Match;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,27 +40,27 @@ final class RegexFunctions {
         }
 
         /** Searches from the character position in the argument {@code startArgument}, if the call has it. */
-        List<Match> findMatches(int startArgument, int maxCount) {
+        Stream<Match> findMatches(int startArgument, int maxCount) {
             int skippedCount = getInteger(startArgument, "start", 1, 1) - 1;
             return skippedCount > text.codePointCount(0, text.length())
-                    ? List.of()
+                    ? Stream.empty()
                     : regex.findMatches(text, text.offsetByCodePoints(0, skippedCount), maxCount);
         }
 
         /** Returns the parenthesized groups or, if there are none, the whole match. */
-        List<@Nullable ByteString> findCaptures(Match match) {
+        List<@Nullable Object> findCaptures(Match match) {
             List<@Nullable String> groups = regex.findGroups(text, match);
-            return ArrayFunctions.toTextArray(groups.subList(groups.size() > 1 ? 1 : 0, groups.size()));
+            return ArrayFunctions.toTextArray(groups.subList(groups.size() > 1 ? 1 : 0, groups.size()).stream(), row);
         }
 
-        List<Match> findAllMatches() {
+        Stream<Match> findAllMatches() {
             return findMatches(2, Integer.MAX_VALUE);
         }
 
         /** Returns the match that the optional arguments {@code start} and {@code n} select. */
         Optional<Match> findSelectedMatch() {
             int number = getInteger(3, "n", 1, 1);
-            return findMatches(2, number).stream().skip(number - 1L).findFirst();
+            return findMatches(2, number).skip(number - 1L).findFirst();
         }
     }
 
@@ -85,7 +87,7 @@ final class RegexFunctions {
                 INTEGER,
                 0,
                 List.of(INTEGER, TEXT),
-                search -> search.findAllMatches().size());
+                search -> search.findAllMatches().count());
         define(
                 registry,
                 "regexp_match",
@@ -99,9 +101,10 @@ final class RegexFunctions {
                 DataType.ofArray(TEXT_ARRAY),
                 0,
                 List.of(TEXT),
-                search -> search.findMatches(2, search.isGlobal() ? Integer.MAX_VALUE : 1).stream()
-                        .map(search::findCaptures)
-                        .toList());
+                search -> search.row()
+                        .getResultLimit()
+                        .collectElements(search.findMatches(2, search.isGlobal() ? Integer.MAX_VALUE : 1)
+                                .map(search::findCaptures)));
         define(
                 registry,
                 "regexp_substr",
@@ -172,10 +175,14 @@ final class RegexFunctions {
 
     private static List<ByteString> splitText(Search search) {
         List<ByteString> fields = new ArrayList<>();
+        long sizeInBytes = 0;
         int start = 0;
-        for (Match match : search.findAllMatches()) {
+        for (Iterator<Match> matches = search.findAllMatches().iterator(); matches.hasNext(); ) {
+            Match match = matches.next();
             if (match.start() < search.text().length() && match.end() > start) {
                 fields.add(ByteString.ofUtf8(search.text().substring(start, match.start())));
+                sizeInBytes += ObjectVector.estimateSize(fields.getLast());
+                search.row().getResultLimit().checkSize(sizeInBytes);
                 start = match.end();
             }
         }
@@ -188,12 +195,16 @@ final class RegexFunctions {
         String replacement = search.row().getText(2);
         StringBuilder result = new StringBuilder();
         int start = 0;
-        for (Match match : Iterables.skip(
-                search.findMatches(3, number == 0 ? Integer.MAX_VALUE : number), Math.max(number - 1, 0))) {
+        Iterator<Match> matches = search.findMatches(3, number == 0 ? Integer.MAX_VALUE : number)
+                .skip(Math.max(number - 1, 0))
+                .iterator();
+        while (matches.hasNext()) {
+            Match match = matches.next();
             appendReplacement(
                     result.append(search.text(), start, match.start()),
                     replacement,
-                    replacement.contains("\\") ? search.regex().findGroups(search.text(), match) : List.of());
+                    replacement.contains("\\") ? search.regex().findGroups(search.text(), match) : List.of(),
+                    search.row().getResultLimit());
             StringFunctions.checkAddedLength(result.length() - match.end());
             start = match.end();
         }
@@ -201,7 +212,7 @@ final class RegexFunctions {
     }
 
     private static void appendReplacement(
-            StringBuilder result, String replacement, List<? extends @Nullable String> groups) {
+            StringBuilder result, String replacement, List<? extends @Nullable String> groups, ResultLimit limit) {
         int index = 0;
         while (index < replacement.length()) {
             char character = replacement.charAt(index++);
@@ -211,7 +222,7 @@ final class RegexFunctions {
             if (group < 0) {
                 result.append(character);
             } else {
-                result.append(Strings.nullToEmpty(Iterables.get(groups, group, null)));
+                limit.appendText(result, Strings.nullToEmpty(Iterables.get(groups, group, null)));
             }
             if (group >= 0 || replacement.startsWith("\\\\", index - 1)) {
                 index++;

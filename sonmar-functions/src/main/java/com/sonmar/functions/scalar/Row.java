@@ -23,6 +23,7 @@ final class Row implements AutoCloseable {
     private final Vector[] arguments;
     private int index;
     private @Nullable JsonbMemory jsonbMemory;
+    private @Nullable ResultLimit resultLimit;
 
     Row(Vector[] arguments) {
         this.arguments = arguments;
@@ -54,6 +55,13 @@ final class Row implements AutoCloseable {
         }
         jsonbMemory.expectText(length);
         return jsonbMemory;
+    }
+
+    ResultLimit getResultLimit() {
+        if (resultLimit == null) {
+            resultLimit = new ResultLimit(List.of(arguments));
+        }
+        return resultLimit;
     }
 
     int getArgumentCount() {

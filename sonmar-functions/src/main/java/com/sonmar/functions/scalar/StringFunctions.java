@@ -7,6 +7,7 @@ import static com.sonmar.common.type.DataType.TEXT;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.sonmar.common.batch.GrowthLimit;
@@ -185,11 +186,11 @@ final class StringFunctions {
         if (row.getLong(2) == 0) {
             throw SqlState.INVALID_PARAMETER_VALUE.toException("field position must not be zero");
         }
-        List<String> fields = row.getText(1).isEmpty()
+        Iterable<String> fields = row.getText(1).isEmpty()
                 ? List.of(row.getText(0))
-                : Splitter.on(row.getText(1)).splitToList(row.getText(0));
-        long index = row.getLong(2) + (row.getLong(2) < 0 ? fields.size() : -1);
-        return index < 0 || index >= fields.size() ? "" : fields.get((int) index);
+                : Splitter.on(row.getText(1)).split(row.getText(0));
+        long index = row.getLong(2) + (row.getLong(2) < 0 ? Iterables.size(fields) : -1);
+        return index < 0 ? "" : Iterables.get(fields, (int) index, "");
     }
 
     private static String trimStart(String text, Row row) {

@@ -16,6 +16,7 @@ import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.evaluate.ConstantFolder;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
+import com.sonmar.functions.evaluate.FoldingLimit;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
@@ -210,11 +211,14 @@ public record TargetScan(PlanNode plan, PlanNode.Scan scan) {
             case PlanNode.Filter filter ->
                 ExpressionCompiler.compileFilter(ConstantFolder.fold(filter.predicate(), context), context)
                         .apply(applyNode(filter.input(), scanned, context));
-            case PlanNode.Project project ->
-                CutEvaluator.evaluateExpressions(
-                        Plans.rewriteAll(project.expressions(), expression -> ConstantFolder.fold(expression, context)),
+            case PlanNode.Project project -> {
+                FoldingLimit limit = new FoldingLimit();
+                yield CutEvaluator.evaluateExpressions(
+                        Plans.rewriteAll(
+                                project.expressions(), expression -> ConstantFolder.fold(expression, context, limit)),
                         applyNode(project.input(), scanned, context),
                         context);
+            }
             default -> scanned;
         };
     }

@@ -10,6 +10,7 @@ import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.evaluate.ConstantFolder;
+import com.sonmar.functions.evaluate.FoldingLimit;
 import com.sonmar.functions.evaluate.RangeFilter;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
@@ -35,10 +36,11 @@ public final class ValueNormalizer {
 
     public static PlanNode normalizePlan(PlanNode plan) {
         ValueNormalizer normalizer = new ValueNormalizer();
+        FoldingLimit limit = new FoldingLimit();
         return Plans.rewriteExpressions(
                 plan,
                 expression -> Expressions.rewrite(
-                        ConstantFolder.foldDeferringErrors(expression, CONTEXT), normalizer::normalizeNode));
+                        ConstantFolder.foldDeferringErrors(expression, CONTEXT, limit), normalizer::normalizeNode));
     }
 
     private Expression normalizeNode(Expression node) {
