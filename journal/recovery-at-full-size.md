@@ -111,3 +111,46 @@ The generators counted 96,896 failures in all. Seven of the eight ended their ch
 
 Do [the failover of single workers](worker-failover.md), the keyed tail's resident index and [the trimming across epochs](bugs/frequent-seals-stop-trimming.md) remove the failures above?
 Does a catch-up end, and does an erasure commit beside 3M changes a second? The first two need groups of six workers whose memory the window nearly fills, and all need more ingest than one machine takes.
+
+Two clusters ran at once. Single hosts lost up to 59% of their time to other guests.
+
+### The long tail
+
+| Period | Seconds | Failed panels | p50, ms | p99, ms: least, median, most |
+| --- | --- | --- | --- | --- |
+| The tail grows to 10 minutes | 600 | 0 of 1,439,944 | 30 | 53, 73, 708 |
+| To 15 minutes | 310 | 0 of 743,608 | 46 | 88, 168, 3,412 |
+| The two queries (0.2 s and 7 s) | 10 | 0 of 24,000 | 42 | 103, 145, 188 |
+| The catch-up, to a lag of 3 minutes | 660 | **55,115 of 1,566,524** | 98 | |
+| Its end | 110 | 0 of 263,977 | 96 | 205, 452, 1,472 |
+| Afterwards, with no fault | 190 | **71,298 of 442,325** | 470 | |
+| Then, with a restart of both tiering nodes and the log nodes in turn | 445 | 0 of 1,067,909 | 44 to 66 | 96, 228 to 301, 1,942 |
+
+**The catch-up ended after 11.5 minutes,** at 2.3 times the ingest rate, and `orders` after three. Its panels were served, so the spilled index was their cause.
+The failures were now those of the eight shapes for one store over 30 minutes to a day. Their new views did not start from the summaries, and the scans of 2 billion rows in their place took 37% of the workers' time, and over 25 s each.
+
+We did not trace the second period of failures. Most workers were a third idle, while the two that held the same three shards lost 41% and 56% of their time. It began as an `EXPLAIN ANALYZE` of ours failed, after nine minutes in which one of them had not counted its tail.
+
+The generators counted 162,090 failures in all. Seven of the eight ended their checks: 266 answers, with the totals, and none wrong.
+
+### Faults
+
+This cluster had `log.shards=12`. One generator never began, so the load was 2.6M changes and 2,100 panels a second, and the checker overflowed on that generator's gap: **no answer of this run was checked.**
+
+| Fault | Seconds | Failed panels | p99, ms: median, most | Writes behind, s |
+| --- | --- | --- | --- | --- |
+| None; an erasure of 20 archived rows commits in 2.8 s | 260 | 0 of 546,208 | 130, 427 | 1 |
+| A gateway is killed | 60 | 0 of 126,048 | 191, 217 | 2 |
+| It returns | 180 | 0 of 378,144 | 141, 355 | 3 |
+| A worker of each group is killed | 150 | 0 of 315,086 | 194, 1,997 | 1 |
+| Both return | 140 | 0 of 294,078 | 255, 2,038 | 1 |
+| A rolling restart, while the gateways stop | 80 | **288 of 166,999** | 806 | 5 |
+| Its rest, up to 7 of 12 workers | 605 | 0 of 1,270,637 | 177, 572 | **36** |
+| All processes are killed; the rest of the rolling restart stops five workers again within 35 s | 335 | **160,006 of 544,431** | | 100 |
+
+The failover of single workers removed the failures at their loss, return and restart. The log was trimmed steadily until the tiering nodes restarted, and [then not for seven minutes](bugs/restarted-tiering-node-reads-the-log-again.md), so its disks filled again.
+The gateways [failed panels as they stopped](bugs/stopping-gateway-passes-health-check.md). A tenth of the panels were still refused when the load ended, 320 s after the kill.
+
+## Fifth run: dcb60820
+
+With those two fixes, does a rolling restart fail no panel and refuse no write? And how long do panels fail after all processes are killed, without a second restart? It has 16 shards and the hosts of the fourth run's long tail.
