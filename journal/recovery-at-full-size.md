@@ -154,3 +154,7 @@ The gateways [failed panels as they stopped](bugs/stopping-gateway-passes-health
 ## Fifth run: dcb60820
 
 With those two fixes, does a rolling restart fail no panel and refuse no write? And how long do panels fail after all processes are killed, without a second restart? It has 16 shards and the hosts of the fourth run's long tail.
+
+## Sixth run
+
+Do [new views start from the summaries](bugs/summary-start-scans-a-long-tail.md) during the catch-up of a 15-minute tail, so that it fails no panel?
