@@ -206,10 +206,14 @@ A model that wrote none of them judged these by reading.
 | `SegmentCellsTest` | `amount * store > 1` is now supported, and `amount * id > 1` is the unsupported case. | As strict. |
 | `ConcurrentMessageTest`, `TokenExportTest`, `AtomicMessageTest` | A keyed reload commits beside inserts, and its `TRUNCATE` takes a barrier. | As strict: each case asserts the exact rows, or keeps `40001` with a write that reads. |
 | `SummaryMaintainerTest` | A backfill keeps its other days beside an erasure. | Stricter. |
+| `WorkerAssignmentTest`, `DeltaFanOutTest` | A failover moves one worker's views instead of its group's. | As strict for that design. Nothing bounds the length of `listViewOwners` after a loss. |
+| `FullDiskTest.keysLeaveRoomForWritesWithoutAKey`, which is new | It was changed to wait for the staging timeout before it writes without a key. | Less strict than at first: it does not show those writes beside clients that keep retrying refused keys. |
 
 No second model has reviewed these:
 
 | Test | Change |
 | --- | --- |
+| `QueryAdmissionTest` | The oldest query starts first, and one that has waited a minute is refused instead of started. |
+| `ObjectStoreAccessTest.renewsTheCredentialsOfAWebIdentity` | The renewal is asynchronous. |
 | `SchemaEditorTest` | A stored `regclass` literal of an index now depends on its table, in place of the refusal, and one that names nothing is refused. |
 | `LongTailChangesTest.keepsMoreLateRowsBeyondTheSnapshot` | Its limit is lower, but it still passes without the doubled limit, which only `readsOnlyTheLateRowsBeforeTrimmedSets` notices. |

@@ -34,13 +34,14 @@ final class ConstantRows {
     /** Null for an INSERT. */
     private final @Nullable HashingInputStream input;
 
-    private WriteDigest rowsDigest = WriteDigest.EMPTY;
+    private WriteDigest rowsDigest;
     private @Nullable HashCode requestDigest;
 
     /** {@code hasLegacyKey} is whether a {@link LegacyWrite} has the write's key, and so a digest by SHA-256. */
     ConstantRows(WriteCommand command, WriteOptions options, boolean hasLegacyKey) {
         this.command = command;
         this.options = options;
+        rowsDigest = WriteDigest.forColumns(command.table().columns());
         input = command instanceof WriteCommand.Load load
                 ? new HashingInputStream(hasLegacyKey ? Hashing.sha256() : INPUT_CHECKSUM, load.input())
                 : null;

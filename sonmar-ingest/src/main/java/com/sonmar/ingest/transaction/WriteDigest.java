@@ -7,6 +7,7 @@ import com.sonmar.common.batch.DoubleVector;
 import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorHashes;
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.type.Interval;
 import com.sonmar.ingest.format.InputRows;
 import java.math.BigDecimal;
@@ -20,13 +21,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param request covers what the client sent, which is the same after ALTER TABLE
  * @param rows covers the rows if they depend on no cut, which are the same in another format or spelling
- * @param representation distinguishes {@code rows} that are equal in SQL, such as 1.0 and 1.00; 0 if an earlier release has not recorded it
+ * @param representation distinguishes {@code rows} that are equal in SQL, such as 1.0 and 1.00, or that have other columns; 0 if an earlier release has not recorded it
  */
 record WriteDigest(long request, long rows, long representation) {
     static final WriteDigest EMPTY = of(0);
 
     static WriteDigest of(long value) {
         return new WriteDigest(value, value, 1);
+    }
+
+    /** Returns the digest of no rows. The same values in other columns, after ALTER TABLE, are another write. */
+    static WriteDigest forColumns(List<Column> columns) {
+        return new WriteDigest(0, 0, columns.stream().mapToLong(Column::id).reduce(1, WriteDigest::combineHashes));
     }
 
     static long combineHashes(long hash, long next) {
@@ -63,7 +69,10 @@ record WriteDigest(long request, long rows, long representation) {
             Vector vector = batch.getColumn(column);
             if (vector instanceof DoubleVector || vector instanceof ObjectVector) {
                 for (int row = 0; row < hashes.length; row++) {
-                    hashes[row] += (2L * column + 1) * hashRepresentation(vector.getObject(row));
+                    long hash = hashRepresentation(vector.getObject(row));
+                    if (hash != 0) {
+                        hashes[row] = combineHashes(hashes[row] + column, hash);
+                    }
                 }
             }
         }

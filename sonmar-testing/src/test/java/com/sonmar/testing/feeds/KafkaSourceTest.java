@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class KafkaSourceTest extends KafkaFixture {
@@ -208,6 +209,27 @@ class KafkaSourceTest extends KafkaFixture {
         assertThat(queryText("SELECT kafka_partition, kafka_offset, sqlstate FROM grown_errors"))
                 .isEqualTo("0 1 54000");
         assertThat(queryText("SELECT sum(rejected_count) FROM sonmar.kafka_tasks WHERE source_name = 'grown'"))
+                .isEqualTo("1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            "The halves of a failed batch are committed one by one, so an update no longer meets the row that follows it")
+    void anOversizedUpdateRejectsNoOtherRecordOfItsBatch() throws Exception {
+        broker.createTopic("halved", 1);
+        cluster.execute(
+                "CREATE TABLE halved (id bigint PRIMARY KEY, v bigint, body text, notes text) WITH (version_column = 'v')",
+                "INSERT INTO halved VALUES (9, 1, '" + "b".repeat(8_300_000) + "', NULL)");
+        broker.sendValues(
+                "halved",
+                0,
+                "{\"_op\": \"update\", \"id\": 1, \"v\": 2, \"notes\": \"later\"}",
+                "{\"_op\": \"update\", \"id\": 9, \"v\": 2, \"notes\": \"%s\"}".formatted("n".repeat(100_000)),
+                "{\"id\": 1, \"v\": 1}");
+        createSource("halved", "");
+        waitForRecords("halved", 3);
+
+        assertThat(queryText("SELECT kafka_offset FROM halved_errors ORDER BY 1"))
                 .isEqualTo("1");
     }
 

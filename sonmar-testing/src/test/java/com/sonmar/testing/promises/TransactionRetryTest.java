@@ -314,6 +314,17 @@ class TransactionRetryTest extends TwoSessionFixture {
         assertDuplicate(client, insert.formatted(otherSpelling));
     }
 
+    @Test
+    void keyOfTheSameValuesInOtherColumnsIsRefused() throws SQLException {
+        client.execute("CREATE TABLE first_copy (a numeric, b numeric, c numeric, d numeric)");
+        runScript(client, SET_KEY + "INSERT INTO first_copy VALUES (1.0, 1, 1, 1.0)");
+        assertRefused("22023", SET_KEY + "INSERT INTO first_copy VALUES (1, 1.0, 1.0, 1)");
+
+        client.execute("ALTER TABLE first_copy DROP d; ALTER TABLE first_copy ADD e numeric");
+
+        assertRefused("22023", SET_KEY + "INSERT INTO first_copy (a, b, c, e) VALUES (1.0, 1, 1, 1.0)");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
