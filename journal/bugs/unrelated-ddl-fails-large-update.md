@@ -5,4 +5,4 @@
 - **Cause:** `ReadVersion` took any barrier together with any new snapshot for an import or retention. The commit then read all its keys again, which outlasted the next round and the next DDL.
 - **Fix:** It compares the table's own `ContentVersion`, which only an import, an erasure and retention change. The commit took 0.4 s. A transaction's own erasures use the same test.
 - **Cost:** After a barrier, a commit whose table has a new snapshot loads the metadata of both snapshots, which the gateway usually has cached.
-- **Test:** `SchemaCommitTest.roundAndUnrelatedDdlNeedNoReplay`.
+- **Test:** `commitReadsNoRowAfterARoundAndUnrelatedDdl` and `roundAndUnrelatedDdlNeedNoReplay` of `SchemaCommitTest`.

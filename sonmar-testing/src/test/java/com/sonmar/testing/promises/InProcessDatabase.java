@@ -6,6 +6,7 @@ import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveSettings;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.settings.Settings;
+import com.sonmar.dispatch.WorkerProtocol;
 import com.sonmar.gateway.GatewayNode;
 import com.sonmar.log.client.RemoteLogClient;
 import com.sonmar.logserver.LogNode;
@@ -17,6 +18,9 @@ import com.sonmar.node.RoleService;
 import com.sonmar.nodefixture.InProcessCluster;
 import com.sonmar.objectstore.FaultInjector;
 import com.sonmar.objectstore.ObjectStoreHandler;
+import com.sonmar.rpc.NodeAddress;
+import com.sonmar.rpc.RpcClient;
+import com.sonmar.rpc.RpcMethod;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.tiering.TieringNode;
 import com.sonmar.worker.WorkerNode;
@@ -27,11 +31,16 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** Every role in this JVM, with the clients that a test needs to play one more gateway or worker. */
 final class InProcessDatabase implements AutoCloseable {
+    private static final List<RpcMethod<?, ?>> ROW_READ_METHODS =
+            List.of(WorkerProtocol.START, WorkerProtocol.CALL_CACHE, WorkerProtocol.START_EXCHANGE);
+
     final NodeContext node;
     final RemoteLogClient log;
     final Archive archive;
@@ -41,6 +50,7 @@ final class InProcessDatabase implements AutoCloseable {
 
     private final InProcessCluster cluster;
     private final Map<String, String> endpoints;
+    private final AtomicInteger rowReadCount = new AtomicInteger();
     private volatile Consumer<String> uploadListener = _ -> {};
 
     InProcessDatabase(Path directory, Map<String, String> settings) throws SQLException {
@@ -55,7 +65,7 @@ final class InProcessDatabase implements AutoCloseable {
         cluster.startNode("worker-1", Role.WORKER, endpoints, WorkerNode::start);
         cluster.startNode("worker-2", Role.WORKER, endpoints, WorkerNode::start);
         cluster.startNode("tiering", Role.TIERING, endpoints, TieringNode::start);
-        Node gateway = cluster.startNode("gateway", Role.GATEWAY, endpoints, GatewayNode::start);
+        Node gateway = cluster.startNode("gateway", Role.GATEWAY, endpoints, this::startGateway);
         await().atMost(Duration.ofMinutes(1)).until(gateway::isReady);
 
         node = cluster.startClient("client");
@@ -80,6 +90,23 @@ final class InProcessDatabase implements AutoCloseable {
     /** Calls {@code listener} with the path of each object before it is stored. It may block. */
     void setUploadListener(Consumer<String> listener) {
         uploadListener = listener;
+    }
+
+    /** Returns how many requests for rows, from a scan or a cache, the gateway has sent to workers. */
+    int getRowReadCount() {
+        return rowReadCount.get();
+    }
+
+    static NodeContext replaceRpcClient(NodeContext context, RpcClient rpcClient) {
+        return new NodeContext(
+                context.self(),
+                context.dataDirectory(),
+                context.settings(),
+                context.rpcServer(),
+                rpcClient,
+                context.metadata(),
+                context.meterRegistry(),
+                context.httpServer());
     }
 
     void restartTieringNode() {
@@ -126,6 +153,19 @@ final class InProcessDatabase implements AutoCloseable {
                 client) {
             archive.getStore().close();
         }
+    }
+
+    private RoleService startGateway(NodeContext context) {
+        return GatewayNode.start(replaceRpcClient(context, new RpcClient() {
+            @Override
+            public <Q, R> CompletableFuture<R> call(
+                    NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+                if (ROW_READ_METHODS.contains(method)) {
+                    rowReadCount.incrementAndGet();
+                }
+                return context.rpcClient().call(address, method, request, timeout);
+            }
+        }));
     }
 
     private RoleService startObjectStore(NodeContext context) {

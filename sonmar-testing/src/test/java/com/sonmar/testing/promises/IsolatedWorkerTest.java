@@ -105,14 +105,6 @@ class IsolatedWorkerTest {
                         : context.rpcClient().call(address, method, request, timeout);
             }
         };
-        return new NodeContext(
-                context.self(),
-                context.dataDirectory(),
-                context.settings(),
-                context.rpcServer(),
-                client,
-                context.metadata(),
-                context.meterRegistry(),
-                context.httpServer());
+        return InProcessDatabase.replaceRpcClient(context, client);
     }
 }

@@ -32,6 +32,28 @@ class SchemaCommitTest extends TwoSessionFixture {
             DROP TABLE old_source""";
 
     @Test
+    void commitReadsNoRowAfterARoundAndUnrelatedDdl() throws SQLException {
+        first.execute("INSERT INTO target VALUES (1, 0)");
+        first.execute("BEGIN; UPDATE target SET n = n + 1 WHERE id = 1");
+        second.execute("INSERT INTO target VALUES (2, 0); CALL sonmar.tier('target')");
+        second.execute("CREATE TABLE first_copy (n int)");
+
+        assertThat(commitAndCountRowReads()).isZero();
+        assertRows("target", "1:1 2:0");
+    }
+
+    @Test
+    void commitReadsItsRowsAgainAfterAnImport(@TempDir Path firstDirectory, @TempDir Path secondDirectory)
+            throws SQLException, IOException {
+        importRow(firstDirectory, "target", 1, 0);
+        first.execute("BEGIN; UPDATE target SET n = n + 1 WHERE id = 1");
+        importRow(secondDirectory, "target", 2, 0);
+
+        assertThat(commitAndCountRowReads()).isPositive();
+        assertRows("target", "1:1 2:0");
+    }
+
+    @Test
     void roundAndUnrelatedDdlNeedNoReplay(@TempDir Path directory) throws Exception {
         CatalogStore store = database.node.metadata().getCatalogStore();
         TableDefinition table = database.readHead("target").definition();
@@ -206,6 +228,12 @@ class SchemaCommitTest extends TwoSessionFixture {
         first.execute("BEGIN; ALTER TABLE source RENAME TO first_copy; ALTER TABLE target RENAME TO source");
         first.assertFails("0A000", "CALL sonmar.pause_tiering('source')");
         assertThat(database.readHead("source").tieringPaused()).isFalse();
+    }
+
+    private int commitAndCountRowReads() throws SQLException {
+        int previousCount = database.getRowReadCount();
+        first.execute("COMMIT");
+        return database.getRowReadCount() - previousCount;
     }
 
     private static int insertUntil(AtomicBoolean isDone) throws SQLException, InterruptedException {
