@@ -22,4 +22,4 @@ Eviction took the views that had never been refreshed first. With a full budget,
 they compete by size and idle time. Beyond it both give way to refreshed views, so a flood of single queries displaces at most that tenth.
 
 [The figures](varied-panels.md#changes) are 32 evictions in place of 3,057. Unpacking took about 5% of the workers' time in that run. It also gave the view a new table, so its mirror on a gateway started over at each refresh;
-the packed state now keeps the last reader's cursor, unless a step has changed it since.
+the packed state now keeps the last reader's cursor, and [the changes since](bugs/rare-composite-panel-transfers-all-groups.md).

@@ -8,6 +8,7 @@ import com.sonmar.common.type.DataType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,17 +33,41 @@ final class ChangeTracker {
         this(new ChangeCursor(ThreadLocalRandom.current().nextLong(), 0));
     }
 
-    /** Continues the tracker of another table with the same states, whose {@link #findCurrentCursor} was {@code start}. */
-    ChangeTracker(ChangeCursor start) {
+    private ChangeTracker(ChangeCursor start) {
         tableId = start.tableId();
         sequence = start.sequence();
         minSequence = sequence;
     }
 
-    /** Returns the cursor of the last read, unless a group has changed since. */
+    /** Continues the tracker that returned {@code unread}. {@code table} has the same states as that one's. */
+    ChangeTracker(UnreadChanges unread, GroupTable table) {
+        this(unread.cursor());
+        if (unread.changedKeys().rowCount() > 0) {
+            table.assignGroups(unread.changedKeys());
+            recordChanges(table.getAssignedGroups(), unread.changedKeys().rowCount(), table.getGroupCount());
+        }
+        droppedStates = unread.removedStates();
+        droppedSequences = new int[droppedStates.rowCount()];
+        Arrays.fill(droppedSequences, sequence + 1);
+        hasUnreadChanges |= droppedSequences.length > 0;
+    }
+
+    /** Returns null if a removal is forgotten, or if the changes are more than half as many as the groups of {@code table}. */
     @Nullable
-    ChangeCursor findCurrentCursor() {
-        return hasUnreadChanges ? null : new ChangeCursor(tableId, sequence);
+    UnreadChanges findUnreadChanges(GroupTable table, IntPredicate hasRows) {
+        ChangeCursor cursor = new ChangeCursor(tableId, sequence);
+        int[] changed = findChangedGroups(cursor);
+        int changeCount = changed.length + findIndexesAfter(droppedSequences, cursor).length;
+        if (sequence < minSequence || changeCount > table.getGroupCount() / 2) {
+            return null;
+        }
+        int[] nonempty = IntStream.of(changed).filter(hasRows).toArray();
+        Batch emptyStates = table.selectStates(
+                IntStream.of(changed).filter(hasRows.negate()).toArray());
+        return new UnreadChanges(
+                cursor,
+                new Batch(table.selectKeys(nonempty), nonempty.length),
+                addDroppedStates(cursor, emptyStates, table.getStateTypes()));
     }
 
     void recordChanges(int[] groups, int count, int groupCount) {
@@ -84,20 +109,23 @@ final class ChangeTracker {
     GroupChanges createChanges(@Nullable ChangeCursor start, Batch states, List<DataType> stateTypes) {
         sequence += hasUnreadChanges ? 1 : 0;
         hasUnreadChanges = false;
-        int[] dropped = start == null ? new int[0] : findIndexesAfter(droppedSequences, start);
         return new GroupChanges(
                 start,
                 new ChangeCursor(tableId, sequence),
-                dropped.length == 0
-                        ? states
-                        : Batch.concatenate(
-                                stateTypes,
-                                List.of(requireNonNull(droppedStates).select(dropped, dropped.length), states)));
+                start == null ? states : addDroppedStates(start, states, stateTypes));
     }
 
     long getSizeInBytes() {
         return (long) Integer.BYTES * (sequences.length + droppedSequences.length)
                 + (droppedStates == null ? 0 : droppedStates.getSizeInBytes());
+    }
+
+    private Batch addDroppedStates(ChangeCursor start, Batch states, List<DataType> stateTypes) {
+        int[] dropped = findIndexesAfter(droppedSequences, start);
+        return dropped.length == 0
+                ? states
+                : Batch.concatenate(
+                        stateTypes, List.of(requireNonNull(droppedStates).select(dropped, dropped.length), states));
     }
 
     private int getSequence(int group) {

@@ -76,14 +76,15 @@ public final class RetractableTable {
         return true;
     }
 
-    /** Returns the cursor whose reader has the current states, if there is one. */
-    public @Nullable ChangeCursor findCurrentCursor() {
-        return changeTracker == null ? null : changeTracker.findCurrentCursor();
+    /** Returns what the last reader of changes lacks, or null if there is none, or it should read all groups. */
+    public @Nullable UnreadChanges findUnreadChanges() {
+        long[] rowCounts = getRowCounts();
+        return changeTracker == null ? null : changeTracker.findUnreadChanges(table, group -> rowCounts[group] != 0);
     }
 
-    /** Reports later changes to the reader at {@code cursor}. This table replaces the one that had it, and has the same states. */
-    public void resumeChanges(ChangeCursor cursor) {
-        changeTracker = new ChangeTracker(cursor);
+    /** Reports {@code unread} and later changes to their reader. This table replaces the one that had them, and has the same states. */
+    public void resumeChanges(UnreadChanges unread) {
+        changeTracker = new ChangeTracker(unread, table);
     }
 
     public void addStates(Batch states) {

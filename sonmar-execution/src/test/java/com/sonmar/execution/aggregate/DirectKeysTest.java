@@ -17,8 +17,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectKeysTest {
     private static final Expression KEY = new Expression.ColumnReference(0, DataType.BIGINT);
@@ -90,13 +93,10 @@ class DirectKeysTest {
         ChangeCursor stale =
                 original.readChanges(List.of(), _ -> {}).orElseThrow().end();
         original.applyDelta(List.of(), createStates(0, 10));
-        assertThat(original.findCurrentCursor()).isNull();
         ChangeCursor current =
                 original.readChanges(List.of(stale), _ -> {}).orElseThrow().end();
 
-        RetractableTable copy = aggregation.createTable();
-        copy.applyDelta(List.of(original.getStates()), List.of());
-        copy.resumeChanges(requireNonNull(original.findCurrentCursor()));
+        RetractableTable copy = copyTable(aggregation, original);
         copy.applyDelta(createStates(20, 21), createStates(10, 11));
 
         assertThat(toRows(List.of(copy.readChanges(List.of(current), _ -> {})
@@ -105,6 +105,40 @@ class DirectKeysTest {
                 .containsExactly(List.of(10L, 0L), List.of(20L, 2L));
         assertThat(copy.readChanges(List.of(stale), _ -> {}).orElseThrow().start())
                 .isNull();
+    }
+
+    /** Applies each delta to a new copy, as to a view that is packed between its steps. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1_000_003})
+    void copiesKeepTheChangesThatNoReaderHasSeen(int keyStride) {
+        RetractableAggregation aggregation =
+                new RetractableAggregation(new PartialAggregate(List.of(KEY), COUNT, null));
+        RetractableTable table = aggregation.createTable();
+        table.addStates(createStates(LongStream.range(0, 10_000).map(key -> key * keyStride)));
+        Map<Object, Object> mirror = new HashMap<>();
+        ChangeCursor cursor = applyChanges(table.readChanges(List.of(), _ -> {}).orElseThrow(), mirror);
+        Random random = new Random(1);
+        for (int step = 1; step <= 60; step++) {
+            Batch added = createStates(random.longs(100, 0, 11_000).distinct().map(key -> key * keyStride));
+            table.addStates(added);
+            Batch states = table.getStates();
+            int[] removed = random.ints(100, 0, states.rowCount()).distinct().toArray();
+            assertThat(table.applyDelta(List.of(), List.of(states.select(removed, removed.length))))
+                    .isTrue();
+            table = copyTable(aggregation, table);
+            if (step % 6 == 0) {
+                GroupChanges changes =
+                        table.readChanges(List.of(cursor), _ -> {}).orElseThrow();
+                assertThat(changes.states().rowCount()).isLessThanOrEqualTo(1200);
+                cursor = applyChanges(changes, mirror);
+                assertThat(mirror)
+                        .isEqualTo(toRows(List.of(table.getStates())).stream()
+                                .collect(Collectors.toMap(List::getFirst, List::getLast)));
+            }
+        }
+
+        table.addStates(table.getStates());
+        assertThat(table.findUnreadChanges()).isNull();
     }
 
     @Test
@@ -141,9 +175,26 @@ class DirectKeysTest {
 
     /** Returns one row for each key from {@code firstKey} to {@code endKey}, exclusive. */
     private static List<Batch> createStates(long firstKey, long endKey) {
-        long[] keys = LongStream.range(firstKey, endKey).toArray();
-        return List.of(Batch.of(
-                LongVector.of(keys),
-                LongVector.of(LongStream.of(keys).map(_ -> 1).toArray())));
+        return List.of(createStates(LongStream.range(firstKey, endKey)));
+    }
+
+    private static Batch createStates(LongStream keys) {
+        long[] values = keys.toArray();
+        return Batch.of(
+                LongVector.of(values),
+                LongVector.of(LongStream.of(values).map(_ -> 1).toArray()));
+    }
+
+    private static RetractableTable copyTable(RetractableAggregation aggregation, RetractableTable original) {
+        RetractableTable copy = aggregation.createTable();
+        copy.applyDelta(List.of(original.getStates()), List.of());
+        copy.resumeChanges(requireNonNull(original.findUnreadChanges()));
+        return copy;
+    }
+
+    private static ChangeCursor applyChanges(GroupChanges changes, Map<Object, Object> countsByKey) {
+        toRows(List.of(changes.states())).forEach(row -> countsByKey.put(row.getFirst(), row.getLast()));
+        countsByKey.values().removeIf(count -> count.equals(0L));
+        return changes.end();
     }
 }

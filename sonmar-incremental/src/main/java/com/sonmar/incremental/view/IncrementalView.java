@@ -11,8 +11,8 @@ import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.SharedTask;
 import com.sonmar.common.error.SonmarException;
-import com.sonmar.execution.aggregate.ChangeCursor;
 import com.sonmar.execution.aggregate.RetractableTable;
+import com.sonmar.execution.aggregate.UnreadChanges;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.plan.ViewKey;
 import com.sonmar.incremental.plan.ViewPlan;
@@ -66,8 +66,8 @@ final class IncrementalView {
     private volatile @Nullable RetractableTable table;
     private byte @Nullable [] encodedStates;
 
-    /** The cursor of the mirror that has the packed states, which then needs only their changes. */
-    private @Nullable ChangeCursor packedCursor;
+    /** What the mirror of a packed state lacks, so that it does not need all groups again. */
+    private @Nullable UnreadChanges unreadChanges;
 
     /** What a state is a function of, beside the view's key. */
     record Version(ViewPlan plan, TableCut cut) {}
@@ -252,10 +252,10 @@ final class IncrementalView {
         accessState(() -> {
             if (table != null) {
                 byte[] states = BatchCodec.encodeTransient(copyStates(memory));
+                unreadChanges = table.findUnreadChanges();
                 encodedStates = states;
-                packedCursor = table.findCurrentCursor();
                 table = null;
-                recordStateSize(states.length);
+                recordStateSize(states.length + (unreadChanges == null ? 0 : unreadChanges.getSizeInBytes()));
             }
             return this;
         });
@@ -285,9 +285,10 @@ final class IncrementalView {
         if (table == null) {
             try (MemoryBudget decoding = memory.createCopyBudget()) {
                 table = createTable(version.plan, List.of(decodeStates(decoding)));
-                if (packedCursor != null) {
-                    table.resumeChanges(packedCursor);
+                if (unreadChanges != null) {
+                    table.resumeChanges(unreadChanges);
                 }
+                unreadChanges = null;
                 encodedStates = null;
                 recordStateSize(table.getSizeInBytes());
             }
@@ -299,13 +300,14 @@ final class IncrementalView {
         table = newTable;
         tableBytes = newTable.getSizeInBytes();
         encodedStates = null;
+        unreadChanges = null;
         publishState(newVersion, tableBytes);
     }
 
     void setEncodedStates(Version newVersion, byte[] states) {
         table = null;
         encodedStates = states;
-        packedCursor = null;
+        unreadChanges = null;
         publishState(newVersion, states.length);
     }
 
@@ -314,6 +316,7 @@ final class IncrementalView {
         tableBytes = 0;
         table = null;
         encodedStates = null;
+        unreadChanges = null;
         recordStateSize(0);
     }
 

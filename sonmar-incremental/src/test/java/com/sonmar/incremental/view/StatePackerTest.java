@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.sonmar.common.collect.Transforms;
+import com.sonmar.execution.aggregate.ChangeCursor;
+import com.sonmar.execution.aggregate.GroupChanges;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.incremental.LocalWorker;
 import com.sonmar.incremental.TableFixture;
@@ -77,6 +79,19 @@ class StatePackerTest {
     }
 
     @Test
+    void packedViewSendsOnlyTheChangesOfAnIdleStep() {
+        IncrementalView view = viewsBySize.getLast();
+        ChangeCursor cursor = readChanges(view, List.of()).end();
+        appendRows(100);
+        views.stepIdleView(view, tables.getPositions());
+        view.packState(pool.createBudget());
+
+        GroupChanges changes = readChanges(view, List.of(cursor));
+        assertThat(changes.start()).isEqualTo(cursor);
+        assertThat(changes.states().rowCount()).isBetween(1, 100);
+    }
+
+    @Test
     void onlyTheActiveViewsThatExceedTheBudgetAndAreRarelyRefreshedArePacked() {
         IncrementalView small = viewsBySize.getFirst();
         IncrementalView large = viewsBySize.getLast();
@@ -125,6 +140,11 @@ class StatePackerTest {
         appendRows(100);
         assertThat(checkPanels(NOW)).containsOnly(CacheOutcome.REFRESHED);
         return packed;
+    }
+
+    private GroupChanges readChanges(IncrementalView view, List<ChangeCursor> cursors) {
+        return view.accessState(() -> view.getTable(pool.createBudget()).readChanges(cursors, _ -> {}))
+                .orElseThrow();
     }
 
     private void appendRows(int rowCount) {
