@@ -37,6 +37,9 @@ final class BoxedExtremumAccumulator implements Accumulator {
     private int groupCount;
     private long variableBytes;
 
+    /** Decimals are shared with the input, so no {@link GrowthLimit} applies to them. */
+    private long digitBytes;
+
     BoxedExtremumAccumulator(DataType type, AggregateFunction function) {
         this.type = type;
         sign = function == AggregateFunction.MAX ? -1 : 1;
@@ -91,6 +94,9 @@ final class BoxedExtremumAccumulator implements Accumulator {
                 Object value = values.getObject(row);
                 variableBytes += getVariableSize(value) - getVariableSize(current);
                 limit.checkSize(variableBytes - initialBytes);
+                if (value instanceof BigDecimal) {
+                    digitBytes += ObjectVector.estimateSize(value) - ObjectVector.estimateSize(current);
+                }
                 extrema[groups[row]] = value;
             }
         }
@@ -131,7 +137,7 @@ final class BoxedExtremumAccumulator implements Accumulator {
 
     @Override
     public long getSizeInBytes() {
-        return ESTIMATED_OBJECT_BYTES * groupCount + variableBytes;
+        return ESTIMATED_OBJECT_BYTES * groupCount + variableBytes + digitBytes;
     }
 
     private static long getVariableSize(@Nullable Object value) {

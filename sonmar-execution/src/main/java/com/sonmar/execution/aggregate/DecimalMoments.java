@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The exact count, sum and sum of squares of wide decimals, and PostgreSQL's formulas for {@code numeric} results. */
 final class DecimalMoments implements GroupState {
-    private static final long ESTIMATED_BYTES = 256;
+    private static final long FIXED_BYTES = 128;
 
     private final AggregateFunction function;
     private long count;
@@ -118,7 +118,7 @@ final class DecimalMoments implements GroupState {
 
     @Override
     public long getSizeInBytes() {
-        return ESTIMATED_BYTES;
+        return FIXED_BYTES + ObjectVector.estimateSize(sum) + ObjectVector.estimateSize(squareSum);
     }
 
     private void addState(ByteBuffer input, int sign) {

@@ -40,6 +40,9 @@ final class DecimalSumAccumulator implements Accumulator {
     private @Nullable BigDecimal[] boxedSums = {};
 
     private long[] boxedCounts = {};
+
+    /** What the digits of {@link #boxedSums} take beyond {@link #BOXED_SUM_BYTES}. */
+    private long boxedDigitBytes;
     /** By scale. Part of the sums until {@link #flushMixedSums}. */
     private final Map<Integer, MixedDecimalSums> mixedSums = new HashMap<>();
 
@@ -162,9 +165,23 @@ final class DecimalSumAccumulator implements Accumulator {
 
     @Override
     public long getSizeInBytes() {
+        long groupBytes = boxedSums.length == 0 && mixedSums.isEmpty() ? 0 : estimateFractionBytes(scale);
+        for (int mixedScale : mixedSums.keySet()) {
+            groupBytes += BOXED_SUM_BYTES + estimateFractionBytes(mixedScale);
+        }
         return (long) Long.BYTES * countsAndSums.length
                 + BOXED_SUM_BYTES * boxedSums.length
-                + BOXED_SUM_BYTES * groupCount * mixedSums.size();
+                + boxedDigitBytes
+                + groupBytes * groupCount;
+    }
+
+    /** Returns what a sum grows by, beyond {@link #BOXED_SUM_BYTES}, once its part of {@code partScale} is added to its other parts. */
+    private static long estimateFractionBytes(int partScale) {
+        return Math.max(0, partScale - BOXED_SUM_BYTES) / 2;
+    }
+
+    private static long estimateBoxedBytes(@Nullable BigDecimal sum) {
+        return ObjectVector.estimateSize(sum) + (sum == null ? 0 : estimateFractionBytes(sum.scale()));
     }
 
     private void flushMixedSums() {
@@ -228,6 +245,7 @@ final class DecimalSumAccumulator implements Accumulator {
         }
         BigDecimal previous = boxedSums[group];
         boxedSums[group] = previous == null ? value : previous.add(value);
+        boxedDigitBytes += estimateBoxedBytes(boxedSums[group]) - estimateBoxedBytes(previous);
         boxedCounts[group] += count;
     }
 

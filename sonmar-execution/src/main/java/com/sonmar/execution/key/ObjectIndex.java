@@ -1,5 +1,6 @@
 package com.sonmar.execution.key;
 
+import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.Interval;
 import java.math.BigDecimal;
@@ -11,14 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /** An index of boxed keys: wide decimals, intervals and arrays. */
 final class ObjectIndex implements KeyIndex {
-    private static final long ESTIMATED_ENTRY_BYTES = 128;
+    private static final long ESTIMATED_ENTRY_BYTES = 64;
 
     private final Map<@Nullable Object, Integer> idsByKey = new HashMap<>();
+    private long keyBytes;
 
     @Override
     public void addAll(Vector keys, int[] ids) {
         for (int row = 0; row < keys.size(); row++) {
-            Integer id = idsByKey.putIfAbsent(normalizeKey(keys.getObject(row)), idsByKey.size());
+            Object key = keys.getObject(row);
+            Integer id = idsByKey.putIfAbsent(normalizeKey(key), idsByKey.size());
+            keyBytes += id == null ? ObjectVector.estimateSize(key) : 0;
             ids[row] = id == null ? idsByKey.size() - 1 : id;
         }
     }
@@ -37,7 +41,7 @@ final class ObjectIndex implements KeyIndex {
 
     @Override
     public long getSizeInBytes() {
-        return ESTIMATED_ENTRY_BYTES * idsByKey.size();
+        return ESTIMATED_ENTRY_BYTES * idsByKey.size() + keyBytes;
     }
 
     /** Returns an object whose {@code equals} is SQL equality. */

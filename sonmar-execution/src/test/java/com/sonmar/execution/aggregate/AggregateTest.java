@@ -1,5 +1,7 @@
 package com.sonmar.execution.aggregate;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static com.sonmar.execution.TestPlans.CONTEXT;
 import static com.sonmar.execution.TestPlans.createAggregate;
 import static com.sonmar.execution.TestPlans.createBigint;
@@ -125,6 +127,32 @@ class AggregateTest {
             assertThat((Long) results.get(0)).isCloseTo(count, withinPercentage(count <= 512 ? 0 : 3));
             assertThat((Double) results.get(1)).isCloseTo(Math.ceil(0.9 * count), withinPercentage(0.8));
         }
+    }
+
+    /** Each result has at least 16,000 digits, which take over 6,000 bytes. The values arrive in separate batches. */
+    @ParameterizedTest
+    @CsvSource({
+        "sum, 1e-16383, 1000",
+        "sum, 1000, 1e-16383",
+        "sum, 0.5, 1e-16383",
+        "var_pop, 1e-8000, 1000",
+        "max, 1e16000, 1"
+    })
+    void countsDigitsOfDecimalStates(String function, BigDecimal first, BigDecimal second) {
+        PartialAggregator aggregator = new PartialAggregator(
+                List.of(new Expression.ColumnReference(0, DataType.BIGINT)),
+                List.of(createAggregate(function, new Expression.ColumnReference(1, DataType.NUMERIC))),
+                CONTEXT);
+        GroupTable table = aggregator.createTable();
+        int groupCount = 100;
+        for (BigDecimal value : List.of(first, second)) {
+            BigDecimal expanded = value.setScale(Math.max(0, value.scale()));
+            aggregator.addRows(table, toBatch(
+                    List.of(DataType.BIGINT, DataType.NUMERIC),
+                    LongStream.range(0, groupCount).mapToObj(group -> List.<Object>of(group, expanded)).toList()));
+        }
+
+        assertThat(table.getSizeInBytes()).isGreaterThan(6000L * groupCount);
     }
 
     @Test

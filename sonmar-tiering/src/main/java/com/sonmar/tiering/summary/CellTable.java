@@ -26,6 +26,9 @@ final class CellTable {
     /** A smaller table is not flushed to make room for others. */
     private static final long MIN_COUNTED_BYTES = MAX_TOTAL_BYTES / 32;
 
+    /** Of the cells that are merged between two checks of the table's size. */
+    private static final long MAX_MERGED_BYTES = MAX_TOTAL_BYTES / 4;
+
     /** The larger tables of this process. One whose job has failed counts until it is collected. */
     private static final Map<CellTable, Long> BYTES_BY_TABLE =
             new MapMaker().weakKeys().makeMap();
@@ -59,7 +62,7 @@ final class CellTable {
 
     /** Merges cells of this grain or a finer one. */
     void addCells(Batch cells) {
-        Batches.splitRows(cells).forEach(part -> {
+        Batches.splitBySize(cells, MAX_MERGED_BYTES).forEach(part -> {
             mergeCells(part);
             long sizeInBytes = groups.getSizeInBytes();
             if (sizeInBytes > MIN_COUNTED_BYTES) {
