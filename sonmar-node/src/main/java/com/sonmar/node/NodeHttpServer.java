@@ -1,6 +1,8 @@
 package com.sonmar.node;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
 import com.sonmar.common.security.ClusterTls;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.metadata.Role;
@@ -74,7 +76,13 @@ public final class NodeHttpServer implements AutoCloseable {
                         new GcPauses(),
                         new RefreshStageMetrics())
                 .forEach(binder -> binder.bindTo(meterRegistry));
-        server.setExecutor(role == Role.GATEWAY ? new BacklogBypassExecutor() : Thread::startVirtualThread);
+        server.setExecutor(
+                role == Role.GATEWAY
+                        ? new RequestMemoryExecutor(
+                                new BacklogBypassExecutor(),
+                                MemoryTree.PROCESS.getAccount(MemoryUse.HTTP_REQUESTS),
+                                tls.isPresent())
+                        : Thread::startVirtualThread);
         server.createContext("/", exchange -> routeRequest(exchange, role))
                 .getFilters()
                 .add(new OriginGuard(!(server instanceof HttpsServer)));

@@ -29,6 +29,10 @@ public enum MemoryUse {
     KAFKA_BATCHES("Kafka batches", 0.125, Duration.ZERO),
     /** The fixed cost of each SQL connection. */
     CONNECTIONS("connections", 0.25, Duration.ZERO),
+    /** The fixed cost of each HTTP request that a gateway is reading or serving. */
+    HTTP_REQUESTS("HTTP requests", 0.25, Duration.ZERO),
+    /** The bodies that uploads keep in order to decode them again after DDL. */
+    UPLOAD_BODIES("upload bodies", 0.0625, Duration.ZERO),
     // These grow while they run, so their pools apply the limits and the timeouts of the node's settings.
     QUERIES("queries", 1, Duration.ZERO),
     WRITES("writes", 1, Duration.ZERO),

@@ -1,7 +1,5 @@
 package com.sonmar.execution.aggregate;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static com.sonmar.execution.TestPlans.CONTEXT;
 import static com.sonmar.execution.TestPlans.createAggregate;
 import static com.sonmar.execution.TestPlans.createBigint;
@@ -31,6 +29,8 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AggregateTest {
     private static final DataType MONEY = DataType.ofNumeric(12, 2);
@@ -147,9 +147,13 @@ class AggregateTest {
         int groupCount = 100;
         for (BigDecimal value : List.of(first, second)) {
             BigDecimal expanded = value.setScale(Math.max(0, value.scale()));
-            aggregator.addRows(table, toBatch(
-                    List.of(DataType.BIGINT, DataType.NUMERIC),
-                    LongStream.range(0, groupCount).mapToObj(group -> List.<Object>of(group, expanded)).toList()));
+            aggregator.addRows(
+                    table,
+                    toBatch(
+                            List.of(DataType.BIGINT, DataType.NUMERIC),
+                            LongStream.range(0, groupCount)
+                                    .mapToObj(group -> List.<Object>of(group, expanded))
+                                    .toList()));
         }
 
         assertThat(table.getSizeInBytes()).isGreaterThan(6000L * groupCount);

@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 
 /** {@code POST /v1/tables/{table}/events}. */
 record EventsEndpoint(SessionServices services) {
-    /** A body of up to this size is kept until its commit, so that it can be decoded without a cut round first. */
+    /** A body of up to this size is kept until its commit if there is room, so that it can be decoded without a cut round first. */
     private static final int MAX_RETAINED_BYTES = 2 << 20;
 
     /** Returns the reply once the rows of {@code body} are committed. */
@@ -48,12 +48,13 @@ record EventsEndpoint(SessionServices services) {
         Upload upload = new Upload(
                 user, tableName, encoding, format, new WriteOptions(timeZone, headers.getFirst("Idempotency-Key")));
         RequestTimeout timeout = new RequestTimeout(settings.getStatementTimeout());
-        try {
+        try (UploadMemory memory = new UploadMemory()) {
             InputStream input = timeout.guardBody(body);
             CommitOutcome outcome = headers.getFirst("Content-Length") instanceof String length
                             && Longs.tryParse(length) instanceof Long byteCount
                             && byteCount >= 0
                             && byteCount <= MAX_RETAINED_BYTES
+                            && memory.tryReserveBody(byteCount)
                     ? writeAtCachedCatalog(upload, new BufferedInputStream(input, byteCount.intValue() + 1))
                     : writeBody(upload, input, readFreshCatalog(), _ -> {});
             long rowCount = outcome.rowCounts().getFirst();

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One session's run-time parameters. As in PostgreSQL, a transaction that rolls back undoes its changes. */
 final class SessionVariables {
+    /** A session keeps its values within the fixed memory of its connection. */
+    private static final int MAX_VALUE_LENGTH = 4096;
+
     private final Map<String, String> clusterSettings;
     /** What RESET restores: the defaults and the start-up parameters. */
     private final Map<SessionVariable, String> resetValues = new EnumMap<>(SessionVariable.class);
@@ -217,6 +220,11 @@ final class SessionVariables {
     }
 
     private String resolveValue(SessionVariable variable, @Nullable String value) {
+        if (value != null && value.length() > MAX_VALUE_LENGTH) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
+                    "a value of %d characters for parameter \"%s\" exceeds the limit of %d",
+                    value.length(), variable.getSqlName(), MAX_VALUE_LENGTH);
+        }
         return value == null
                 ? resetValues.getOrDefault(variable, variable.getDefaultValue())
                 : variable.parseValue(value);

@@ -563,6 +563,15 @@ class GatewayHeapTest {
         }
     }
 
+    @Test
+    void refusesLongValueOfSessionVariable() throws SQLException {
+        String query = "SELECT set_config('application_name', repeat('x', %d), false)";
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            assertThat(client.queryValue(query.formatted(4096))).hasSize(4096);
+            client.assertFails("54000", query.formatted(4097));
+        }
+    }
+
     private interface ClientTask {
         void run(Connection connection, int index) throws SQLException, IOException;
     }

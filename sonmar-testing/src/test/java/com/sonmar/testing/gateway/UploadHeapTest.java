@@ -1,0 +1,66 @@
+package com.sonmar.testing.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sonmar.metadata.Role;
+import com.sonmar.testing.TestCluster;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Uploads that wait for their clients do not end a gateway with a small heap. */
+class UploadHeapTest {
+    private final TestCluster cluster =
+            TestCluster.start(options -> options.setNodeCount(Role.WORKER, 1).addJvmOption(Role.GATEWAY, "-Xmx400m"));
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    /** About 500 uploads fit, whose declared bodies are more than twice the heap. */
+    @Test
+    void refusesOpenUploadsThatExceedTheirMemory() throws IOException, InterruptedException, SQLException {
+        cluster.execute("CREATE TABLE open_uploads (id int)");
+        URI uri = cluster.getProcesses().getNode(TestCluster.FIRST_GATEWAY).getHttpUri("/v1/tables/missing/events");
+        HttpRequest probe = HttpRequest.newBuilder(uri)
+                .POST(HttpRequest.BodyPublishers.ofString("{}"))
+                .build();
+        byte[] prefix =
+                "POST /v1/tables/open_uploads/events HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2000000\r\n\r\n{\"id\":1}\n"
+                        .getBytes(StandardCharsets.UTF_8);
+        List<Socket> sockets = new ArrayList<>();
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            try {
+                String reply = "";
+                while (!reply.contains("open HTTP requests") && sockets.size() < 1500) {
+                    sockets.add(new Socket(uri.getHost(), uri.getPort()));
+                    sockets.getLast().getOutputStream().write(prefix);
+                    reply = client.send(probe, HttpResponse.BodyHandlers.ofString())
+                            .body();
+                }
+                assertThat(reply).contains("53000", "open HTTP requests");
+            } finally {
+                for (Socket socket : sockets) {
+                    socket.close();
+                }
+            }
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> client.send(probe, HttpResponse.BodyHandlers.discarding())
+                                    .statusCode()
+                            == HttpURLConnection.HTTP_NOT_FOUND);
+        }
+    }
+}
