@@ -1,6 +1,7 @@
 package com.sonmar.incremental.plan;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.aggregate.ChangeCursor;
 import com.sonmar.execution.aggregate.GroupChanges;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,19 @@ public record ViewPlan(
 
     public TableDefinition getTable() {
         return panel.getTemplate().fragment().table();
+    }
+
+    /** Returns whether each column of {@link #getTable} has the same index and type in {@code table}. */
+    public boolean isValidFor(TableDefinition table) {
+        List<Column> planned = getTable().columns();
+        List<Column> columns = table.columns();
+        return planned.size() <= columns.size()
+                && IntStream.range(0, planned.size())
+                        .allMatch(index ->
+                                planned.get(index).id() == columns.get(index).id()
+                                        && planned.get(index)
+                                                .type()
+                                                .equals(columns.get(index).type()));
     }
 
     /** Estimates the heap that this plan retains: the build sides of its joins, and its expressions with their constants. */

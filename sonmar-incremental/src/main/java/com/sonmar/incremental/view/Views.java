@@ -262,8 +262,7 @@ public final class Views {
 
     CacheResult preloadCells(IncrementalView view, Positions positions) {
         IncrementalView.Version last = view.getVersion();
-        return snapshots
-                .findNewestContent(last.cut())
+        return findNewestContent(last)
                 .map(cut -> starter.preloadCells(createVersion(last.plan(), cut, positions)))
                 .orElse(CacheResult.of(CacheOutcome.REFRESHED));
     }
@@ -271,8 +270,7 @@ public final class Views {
     /** Computes the state of a known view for its last window. The result has no batches. */
     CacheResult startIdleView(IncrementalView view, Positions positions) {
         IncrementalView.Version last = view.getVersion();
-        return snapshots
-                .findNewestContent(last.cut())
+        return findNewestContent(last)
                 .map(cut -> createVersion(last.plan(), cut, positions))
                 .flatMap(target -> view.awaitState(() -> starter.startView(view, target, LoadPolicy.WAITING)))
                 .orElse(CacheResult.of(CacheOutcome.REFRESHED));
@@ -340,8 +338,15 @@ public final class Views {
         if (step.hasOutput() || !view.hasState()) {
             return step;
         }
-        TableCut newest = snapshots.findNewestContent(current.cut()).orElse(current.cut());
+        TableCut newest = findNewestContent(current).orElse(current.cut());
         return stepper.stepView(view, createVersion(current.plan(), newest, positions), true);
+    }
+
+    /** Scans of a version's files use its plan's column indexes, so only a request's new plan can follow a change of those. */
+    private Optional<TableCut> findNewestContent(IncrementalView.Version version) {
+        return snapshots
+                .findNewestContent(version.cut())
+                .filter(cut -> version.plan().isValidFor(cut.getDefinition()));
     }
 
     private static IncrementalView.Version createVersion(ViewPlan plan, TableCut cut, Positions minPositions) {

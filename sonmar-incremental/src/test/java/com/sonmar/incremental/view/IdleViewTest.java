@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,21 +41,50 @@ class IdleViewTest {
             tables.appendRows("events", drawRows(1), _ -> false);
             checkRefresh(tables, views);
             checkRefresh(tables, views);
-            IncrementalView.Version replaced =
-                    new IncrementalView.Version(tables.planView(PANEL, NOW), tables.getCut("events"));
-            tables.replaceEvents(TimeRanges.NONE, drawRows(importAgeDays));
-            tables.appendRows("events", drawRows(0), _ -> false);
-            ViewStepper stepper = new ViewStepper(worker, tables.getContext().snapshots(), pool, 1 << 20);
-            await().atMost(Duration.ofMinutes(1))
-                    .until(() ->
-                            stepper.requestDelta(replaced, List.of(), null, LoadPolicy.NON_WAITING, pool.createBudget())
-                                            .getOutcome()
-                                    == CacheOutcome.CHANGES_UNAVAILABLE);
+            importRow(tables, worker, importAgeDays);
 
             views.stepIdleViews(tables::getPositions, Duration.ZERO);
 
             assertThat(checkRefresh(tables, views)).isEqualTo(expected);
         }
+    }
+
+    /** An erasure's rows are read from the version's cut, with the column indexes of its plan. */
+    @Test
+    void idleStepNeverPairsAPlanWithOtherColumnIndexes(@TempDir Path directory) throws IOException {
+        try (TableFixture tables = new TableFixture(directory, 1 << 28);
+                LocalWorker worker = new LocalWorker(tables)) {
+            Views views =
+                    new Views(worker, tables.getContext().snapshots(), tables::getPositions, pool, 1 << 20, _ -> {});
+            tables.appendRows("events", drawRows(1), _ -> false);
+            checkRefresh(tables, views);
+            checkRefresh(tables, views);
+            importRow(tables, worker, 30);
+            tables.alterColumns(
+                    "events",
+                    columns -> columns.removeIf(column -> column.name().equals("channel")));
+
+            views.stepIdleViews(tables::getPositions, Duration.ZERO);
+
+            IncrementalView.Version version = views.listViews().getFirst().getVersion();
+            assertThat(version.cut().getDefinition().columns())
+                    .isEqualTo(version.plan().getTable().columns());
+            assertThat(checkRefresh(tables, views).hasOutput()).isTrue();
+        }
+    }
+
+    /** Returns once the replaced content has no changes. */
+    private void importRow(TableFixture tables, LocalWorker worker, int ageDays) {
+        IncrementalView.Version replaced =
+                new IncrementalView.Version(tables.planView(PANEL, NOW), tables.getCut("events"));
+        tables.replaceEvents(TimeRanges.NONE, drawRows(ageDays));
+        tables.appendRows("events", drawRows(0), _ -> false);
+        ViewStepper stepper = new ViewStepper(worker, tables.getContext().snapshots(), pool, 1 << 20);
+        await().atMost(Duration.ofMinutes(1))
+                .until(() ->
+                        stepper.requestDelta(replaced, List.of(), null, LoadPolicy.NON_WAITING, pool.createBudget())
+                                        .getOutcome()
+                                == CacheOutcome.CHANGES_UNAVAILABLE);
     }
 
     private List<List<Object>> drawRows(int ageDays) {
