@@ -216,4 +216,5 @@ No second model has reviewed these:
 | `QueryAdmissionTest` | The oldest query starts first, and one that has waited a minute is refused instead of started. |
 | `ObjectStoreAccessTest.renewsTheCredentialsOfAWebIdentity` | The renewal is asynchronous. |
 | `SchemaEditorTest` | A stored `regclass` literal of an index now depends on its table, in place of the refusal, and one that names nothing is refused. |
+| `DirectKeysTest.copyResumesTheChangesOfItsOriginal` | Unread changes no longer lose the cursor, which was the bug. A new method checks that a copy keeps them. |
 | `LongTailChangesTest.keepsMoreLateRowsBeyondTheSnapshot` | Its limit is lower, but it still passes without the doubled limit, which only `readsOnlyTheLateRowsBeforeTrimmedSets` notices. |
