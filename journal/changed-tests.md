@@ -217,4 +217,5 @@ No second model has reviewed these:
 | `ObjectStoreAccessTest.renewsTheCredentialsOfAWebIdentity` | The renewal is asynchronous. |
 | `SchemaEditorTest` | A stored `regclass` literal of an index now depends on its table, in place of the refusal, and one that names nothing is refused. |
 | `DirectKeysTest.copyResumesTheChangesOfItsOriginal` | Unread changes no longer lose the cursor, which was the bug. A new method checks that a copy keeps them. |
+| `MetadataHeapTest.userCannotTakeTheRoomInWhichASuperuserRecovers` | A role's setting may now have only 4,096 characters, so large and small views nearly fill the catalog before the user's settings are refused. The assertions are unchanged. |
 | `LongTailChangesTest.keepsMoreLateRowsBeyondTheSnapshot` | Its limit is lower, but it still passes without the doubled limit, which only `readsOnlyTheLateRowsBeforeTrimmedSets` notices. |
