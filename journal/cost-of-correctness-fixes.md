@@ -40,3 +40,18 @@ bin/sonmar bench dashboards --fill import --scale 0.1 --change-rate 1000000 --wa
 No panel failed in a measured interval, and each run's 18 checked answers were right. The first run waited 88 s for its host's processors, and the others 2 to 5 s.
 The fixes show no cost here. I do not claim a gain: nothing was aimed at this path, and an earlier run of 8af69c95 with this seed had a p99 of 87 ms.
 This workload does not spill and has no policy; [spill-files](spill-files.md) and [security-barriers](security-barriers.md) have those costs.
+
+### The memory budget and the failover of single workers
+
+Commit baf14816 has those, but not the later bounds on values, HTTP requests and `numeric` states, whose cost is not measured. Its [three standard runs](../docs/performance.md#dashboards-on-one-machine) had a p99 of 68 to 89 ms,
+and 73,119 to 84,399 failures in the cold start. Before them, b78ac830 had [53 to 70 ms and 62,293 to 80,849](where-the-time-goes.md#one-machine-against-release-040), with other seeds and a warm-up that was 10 s longer.
+Those two were not run in pairs, so a cost of about a quarter of the p99 is possible, and not shown. The workers' CPU time is the same, at 16.3 to 16.9 cores.
+
+Commit 885a098e, shortly before release 0.4.0, had these figures against 0.3.0:
+
+| Workload, seed | Version | p50 | p99 | p99.9 | Dashboard p99 | Slowest new shape | Acknowledgement p99 | Ad hoc queries | Panels failed in the cold start |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Standard, 8502 | 885a098e | 13.1 | 119 | 214 | 172 | 436 | 48 | 275 | 102,138 |
+| | 0.3.0 | 16.5 | 98 | 178 | 156 | 206 | 210 | 319 | 113,480 |
+| Standard, 8503 | 885a098e | 12.9 | 129 | 245 | 196 | 1,415 | 46 | 303 | 103,986 |
+| | 0.3.0 | 19.4 | 163 | 301 | 255 | 642 | 188 | 295 | 121,663 |

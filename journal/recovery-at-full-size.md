@@ -146,15 +146,43 @@ This cluster had `log.shards=12`. One generator never began, so the load was 2.6
 | Both return | 140 | 0 of 294,078 | 255, 2,038 | 1 |
 | A rolling restart, while the gateways stop | 80 | **288 of 166,999** | 806 | 5 |
 | Its rest, up to 7 of 12 workers | 605 | 0 of 1,270,637 | 177, 572 | **36** |
-| All processes are killed; the rest of the rolling restart stops five workers again within 35 s | 335 | **160,006 of 544,431** | | 100 |
+| All processes are killed; the rest of the rolling restart stops workers again within 35 s | 335 | **160,006 of 544,431** | | 100 |
 
 The failover of single workers removed the failures at their loss, return and restart. The log was trimmed steadily until the tiering nodes restarted, and [then not for seven minutes](bugs/restarted-tiering-node-reads-the-log-again.md), so its disks filled again.
 The gateways [failed panels as they stopped](bugs/stopping-gateway-passes-health-check.md). A tenth of the panels were still refused when the load ended, 320 s after the kill.
+
+We guessed that restarted workers have unclustered segments or unmerged change sets. Profiles 210 s after the kill argue against both: lookups by the cluster column took 5.8% of the time, against 5.4% in the other cluster's catch-up, and merges 1.5% against 1.3%.
+The growth was in passes over whole blocks, with 22% in emitting their rows and 12% in filters on bit slices. That fits a backlog of unselective views that compute their windows again, but no metrics confirm it.
 
 ## Fifth run: dcb60820
 
 With those two fixes, does a rolling restart fail no panel and refuse no write? And how long do panels fail after all processes are killed, without a second restart? It has 16 shards and the hosts of the fourth run's long tail.
 
-## Sixth run
+| Period | Seconds | Failed panels | p50, ms | p99, ms: least, median, most | Writes behind, s |
+| --- | --- | --- | --- | --- | --- |
+| No fault | 445 | 0 of 1,067,997 | 29 | 52, 94, 192 | 1 |
+| A rolling restart begins, with one node of every role at once | 85 | **32,228 of 176,988** | 916 | | 29 |
+| Its next 5 minutes | 280 | 0 of 669,698 | 90 | 138, 501, 3,681 | 34 |
+| The next 5 | 300 | 0 of 719,914 | 40 | 75, 136, 1,713 | 1 |
+| Its rest, up to 11 of 12 workers | 305 | **387 of 731,342** | 39 | | 1 |
+| All processes are killed | 290 | **114,584 of 496,841** | | | 62 |
 
-Do [new views start from the summaries](bugs/summary-start-scans-a-long-tail.md) during the catch-up of a 15-minute tail, so that it fails no panel?
+**Both answers were no.** The log's disks kept 9 GB free, so the trim's fix holds, and a log node was healthy after 27 to 49 s, a worker after 64 to 118 s.
+The first failures came while the worker that had the restarted one's shards lost 48% of its time to other guests, and gateways, log and metadata nodes restarted too. The run cannot tell those causes apart. The 387 fell into 10 s of one worker's restart, and we did not trace them.
+
+After the kill, workers had restored all views within 20 s. A quarter of the panels were refused in the third minute, 8% in the fourth, and the last after 275 s, which was 5 s before the load ended. The limit is 120 s.
+The generators counted 300,734 failures in all. Seven of the eight ended their checks: 266 answers, with the totals, and none wrong.
+
+## Sixth run: 0c1e8012
+
+Do [new views start from the summaries](bugs/summary-start-scans-a-long-tail.md) during the catch-up of a 15-minute tail, so that it fails no panel? It has new hosts, and that commit's fix without its parent's change to keyed reloads.
+
+| Period | Seconds | Failed panels | p50, ms | p99, ms: least, median, most |
+| --- | --- | --- | --- | --- |
+| The tail grows to 10 minutes | 600 | 0 of 1,440,000 | 28 | 50, 92, 207 |
+| To 15 minutes | 300 | 0 of 719,992 | 35 | 72, 110, 434 |
+| The two queries (0.1 s and 1.8 s), and the catch-up | 515 | 0 of 1,235,615 | 36 | 71, 113, 1,210 |
+
+**Yes.** `orders` had caught up after 3.5 minutes and `events` after 8.5, which is 2.7 times the ingest rate. These hosts may have been faster than those of the fourth run.
+Periods had failures only in the first 35 s of the cold start, which left 35,000 panels pending. The generators counted 16,952 in all, and do not say when; 393 later panels outlasted their period.
+Six of the eight ended their checks before we returned the hosts: 228 answers, with the totals, and none wrong.
