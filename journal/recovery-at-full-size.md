@@ -186,3 +186,8 @@ Do [new views start from the summaries](bugs/summary-start-scans-a-long-tail.md)
 **Yes.** `orders` had caught up after 3.5 minutes and `events` after 8.5, which is 2.7 times the ingest rate. These hosts may have been faster than those of the fourth run.
 Periods had failures only in the first 35 s of the cold start, which left 35,000 panels pending. The generators counted 16,952 in all, and do not say when; 393 later panels outlasted their period.
 Six of the eight ended their checks before we returned the hosts: 228 answers, with the totals, and none wrong.
+
+## Seventh run: d12464c1
+
+What keeps the workers saturated for minutes after a loss of power? This run samples every node's metrics each 10 s, which the fifth did not.
+And does a rolling restart fail a panel if it follows the runbook, with one node at a time? One machine has neither the window of 1.6 billion rows nor groups of six workers.
