@@ -15,7 +15,8 @@ public final class ExecutionSettings {
             "query.memory-limit",
             "2GiB",
             "The memory that one query may hold on a gateway, and one fragment on a worker; at most three quarters of"
-                    + " query.heap-fraction. Aggregations, equality joins, sorts and windows spill; anything else fails with SQLSTATE 53200.");
+                    + " query.heap-fraction. Aggregations, equality joins, sorts and windows spill; anything else,"
+                    + " such as one window partition above the limit, fails with SQLSTATE 53200.");
 
     public static final Setting<Long> SPILL_LIMIT = Setting.ofByteSize(
             "query.spill-limit",

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries whose results are small, or whose operators can spill, succeed with a limit far below their input. */
 class SpillingQueryTest {
@@ -120,6 +121,15 @@ class SpillingQueryTest {
                     .as(source)
                     .containsExactly(List.of(expected));
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a window holds one whole partition in memory", withExceptions = SQLException.class)
+    void spillsASingleWindowPartition() throws SQLException {
+        assertThat(
+                        cluster.queryRows(
+                                "SELECT count(previous) FROM (SELECT lag(note || note) OVER (ORDER BY id) AS previous FROM sales) q"))
+                .containsExactly(List.of("399999"));
     }
 
     @Test

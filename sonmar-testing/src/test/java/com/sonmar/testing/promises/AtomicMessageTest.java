@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A message or pipeline without BEGIN is one transaction, with its DDL, and reads its own changes. */
 class AtomicMessageTest extends TwoSessionFixture {
@@ -214,6 +215,13 @@ class AtomicMessageTest extends TwoSessionFixture {
         client.execute("INSERT INTO target TABLE source;" + removal);
         assertRows("source", "");
         assertRows("target", "1:10 2:20 9:9");
+    }
+
+    @Test
+    @ExpectedToFail(value = "CALL commits the statements before it", withExceptions = AssertionError.class)
+    void messageThatFailsAfterACallWritesNothing() throws SQLException {
+        client.assertFails("22012", "INSERT INTO target VALUES (2, 2); CALL sonmar.tier('target');" + FAILING_INSERT);
+        assertRows("target", "1:5 9:9");
     }
 
     @Test

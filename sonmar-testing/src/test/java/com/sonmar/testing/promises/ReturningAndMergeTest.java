@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** RETURNING and MERGE beside concurrent writes, and in retries. */
 class ReturningAndMergeTest extends TwoSessionFixture {
@@ -82,6 +83,16 @@ class ReturningAndMergeTest extends TwoSessionFixture {
                         error -> assertThat(error.getSQLState()).isEqualTo("55000"))
                 .hasMessageContaining("was applied");
         assertRows("target", "1:11");
+    }
+
+    @Test
+    @ExpectedToFail(value = "an idempotency key records no returned rows", withExceptions = SQLException.class)
+    void retryReturnsTheRowsOfTheFirstAttempt() throws SQLException {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            first.execute("SET sonmar.idempotency_key = 'returned-rows'");
+            assertThat(first.queryRows("INSERT INTO target VALUES (1, 10) RETURNING n"))
+                    .containsExactly(List.of("10"));
+        }
     }
 
     @Test
