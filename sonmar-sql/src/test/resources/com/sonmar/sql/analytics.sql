@@ -58,6 +58,11 @@ SELECT upper(channel) AS period, upper(channel) AS day, count(*) FROM events GRO
 SELECT upper(channel) AS a, upper(channel) AS b, upper(channel) AS c, count(*) FROM events GROUP BY CUBE (c, upper(channel), b)
 SELECT channel, channel, count(*) FROM events GROUP BY ROLLUP (2)
 SELECT channel, channel, count(*) FROM events GROUP BY ROLLUP (1, 2)
+SELECT upper(channel) AS a, upper(channel) AS b, grouping(upper(channel)) FROM events GROUP BY ROLLUP (b, a)
+SELECT channel, channel, coalesce(channel, NULL), count(*) FROM events GROUP BY ROLLUP (1, 2)
+SELECT 'all' AS region, coalesce(channel, 'all'), count(*) FROM events GROUP BY ROLLUP (1, channel)
+SELECT 1 AS level, count(*) + 1, grouping(1), 1 FROM events GROUP BY ROLLUP (level) HAVING 1 IS NOT NULL
+SELECT count(*) + (1 + 1), grouping(1 + 1) FROM events GROUP BY ROLLUP (1 + 1)
 SELECT grouping(channel) FROM events GROUP BY channel
 SELECT grouping(amount) FROM events GROUP BY channel
 SELECT name FROM stores GROUP BY ROLLUP (store_id)

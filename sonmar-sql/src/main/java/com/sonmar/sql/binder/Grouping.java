@@ -31,18 +31,25 @@ import org.jspecify.annotations.Nullable;
  * sets, each input row is repeated for every set, whose number is the last key and masks the other keys.
  */
 final class Grouping {
+    /** @param firstKeys for each expression of GROUP BY, the key of its first occurrence there, which GROUPING tests */
+    record Sets(List<Set<Expression>> keys, Map<Expression, Expression> firstKeys) {}
+
     private final BindContext context;
     private final Scope scope;
     private final List<Set<Expression>> sets;
+    private final Map<Expression, Expression> firstKeys;
     private final Map<Expression, Integer> keyIndexes = new LinkedHashMap<>();
     private final Map<AggregateCall, Integer> callIndexes = new LinkedHashMap<>();
     private final VolatileKeys volatileKeys;
 
-    /** Checks that {@code expressions} read input columns only through the keys of {@code sets} and aggregates. */
-    Grouping(BindContext context, Scope scope, List<Set<Expression>> sets, List<Expression> expressions) {
+    /** Checks that {@code expressions} read input columns only through the keys of {@code groupingSets} and aggregates. */
+    Grouping(BindContext context, Scope scope, Sets groupingSets, List<Expression> expressions) {
         this.context = context;
         this.scope = scope;
-        this.sets = sets.stream().<Set<Expression>>map(LinkedHashSet::new).toList();
+        sets = groupingSets.keys().stream()
+                .<Set<Expression>>map(LinkedHashSet::new)
+                .toList();
+        firstKeys = groupingSets.firstKeys();
         sets.forEach(set -> set.forEach(key -> keyIndexes.putIfAbsent(key, keyIndexes.size())));
         volatileKeys = VolatileKeys.of(keyIndexes.keySet());
         QueryBinder.checkColumnCount(keyIndexes.size());
@@ -188,7 +195,10 @@ final class Grouping {
     }
 
     private List<Expression> matchArguments(Expression groupingFunction) {
-        return Plans.rewriteAll(Expressions.getChildren(groupingFunction), this::matchKey);
+        return Expressions.getChildren(groupingFunction).stream()
+                .map(this::matchKey)
+                .map(key -> firstKeys.getOrDefault(key, key))
+                .toList();
     }
 
     /** A column is constant within a group if its table's primary key is grouped, so it can be one more key. */

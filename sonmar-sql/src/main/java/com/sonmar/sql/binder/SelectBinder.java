@@ -1,7 +1,6 @@
 package com.sonmar.sql.binder;
 
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
@@ -17,6 +16,8 @@ import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -32,11 +33,7 @@ final class SelectBinder {
     record Result(BoundQuery query, List<Expression> sortKeys) {}
 
     /** @param outputIndex that of the output which the key names, or else of the first equal one; negative if there is none */
-    private record GroupKey(Expression expression, int outputIndex) {
-        Expression getExpression(SelectList list) {
-            return outputIndex < 0 ? expression : list.expressions().get(outputIndex);
-        }
-    }
+    private record GroupKey(Expression expression, int outputIndex) {}
 
     private final BindContext context;
     private final Placeholders placeholders;
@@ -72,7 +69,7 @@ final class SelectBinder {
         rows.filter(binder.withClause(Clause.WHERE).bindCondition("WHERE", select.where()));
         Relation sourceRows = rows.getRelation();
         Expression having = binder.withClause(Clause.HAVING).bindCondition("HAVING", select.having());
-        List<Set<Expression>> groupingSets = bindGroupingSets();
+        Grouping.Sets groupingSets = bindGroupingSets();
         List<Expression> sortKeys = orderBy.stream()
                 .map(item -> bindSortKey("ORDER BY", item.expression()))
                 .toList();
@@ -146,21 +143,33 @@ final class SelectBinder {
                         key -> outputs.contains(key) ? markedOutputs.get(outputs.indexOf(key)) : key));
     }
 
-    private List<Set<Expression>> bindGroupingSets() {
+    private Grouping.Sets bindGroupingSets() {
         QueryBody.GroupBy groupBy = select.groupBy();
         if (groupBy == null) {
-            return List.of(Set.of());
+            return new Grouping.Sets(List.of(Set.of()), Map.of());
         }
         Map<ExpressionNode, GroupKey> keys = new IdentityHashMap<>();
         groupBy.sets().forEach(set -> set.forEach(node -> keys.computeIfAbsent(node, this::bindGroupKey)));
         if (groupBy.sets().size() > 1) {
             separateEqualOutputs(keys.values());
         }
+        Map<ExpressionNode, Expression> expressions = new IdentityHashMap<>();
+        Map<Expression, Expression> firstKeys = new HashMap<>();
+        keys.entrySet().stream()
+                .sorted(Map.Entry.comparingByKey(Comparator.comparingInt(ExpressionNode::offset)))
+                .forEach(entry -> {
+                    GroupKey key = entry.getValue();
+                    Expression expression = key.outputIndex() >= 0
+                            ? list.expressions().get(key.outputIndex())
+                            : groupBy.sets().size() > 1 ? separateConstant(key.expression()) : key.expression();
+                    expressions.put(entry.getKey(), expression);
+                    firstKeys.putIfAbsent(key.expression(), expression);
+                });
         Stream<Set<Expression>> sets = groupBy.sets().stream()
                 .map(set -> new LinkedHashSet<>(set.stream()
-                        .map(node -> Objects.requireNonNull(keys.get(node)).getExpression(list))
+                        .map(node -> Objects.requireNonNull(expressions.get(node)))
                         .toList()));
-        return (groupBy.distinct() ? sets.distinct() : sets).toList();
+        return new Grouping.Sets((groupBy.distinct() ? sets.distinct() : sets).toList(), firstKeys);
     }
 
     /** Two outputs with the same expression are two keys, of which a grouping set may have one. The later gets another form of it. */
@@ -172,12 +181,24 @@ final class SelectBinder {
                 .distinct()
                 .sorted()
                 .forEach(index -> {
-                    Expression key = list.expressions().get(index);
+                    Expression key = separateConstant(list.expressions().get(index));
                     while (!earlierKeys.add(key)) {
-                        key = new Expression.Coalesce(List.of(key, new Expression.Constant(Value.ofNull(key.type()))));
+                        key = wrapKey(key);
                     }
                     list.expressions().set(index, key);
                 });
+    }
+
+    /** A constant key is NULL in subtotal rows, and an equal constant elsewhere in the query is not. */
+    private Expression separateConstant(Expression key) {
+        return FunctionBinder.isConstant(key) && !Expressions.containsVolatile(key) && !Environment.dependsOnCut(key)
+                ? wrapKey(key)
+                : key;
+    }
+
+    /** Returns {@code key} with a collation that no query can name, so that no other expression equals it. */
+    private Expression wrapKey(Expression key) {
+        return placeholders.add(new Placeholders.Collation(""), List.of(key), key.type());
     }
 
     private boolean isAggregated(Expression expression) {
