@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The table of combinations in docs/dashboards.md says of each whether its refresh is incremental. */
 class CombinedPanelsTest {
@@ -93,6 +94,13 @@ class CombinedPanelsTest {
                 }
             }
         }
+    }
+
+    /** The other test compares each cell of the table with the cluster's behavior. */
+    @Test
+    @ExpectedToFail(value = "each combination needs a new kind of view", withExceptions = AssertionError.class)
+    void everyCombinationIsIncremental() throws IOException {
+        assertThat(readDocumentedPanels()).allMatch(Panel::isIncremental);
     }
 
     private static List<Panel> readDocumentedPanels() throws IOException {
