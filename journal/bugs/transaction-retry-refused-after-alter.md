@@ -9,5 +9,5 @@
 - **Cost:** One SHA-256 of the tokens and parameters of each `INSERT` of constants, also without a key, and 16 bytes for each recorded outcome. The gateway's CPU time for a row of four values went from 7.5 to 9.2 µs
   in statements of 1,000 rows, and from 16.6 to 19.6 µs in statements of one (one run each on a busy machine with 32 cores, between builds that also differ in other changes). Hashing whole tokens instead of characters gave 8.1 and 18.5 µs, which is
   too close to the noise to keep. A transaction of several writes that release 0.4.0 has committed
-  is recognized by its rows alone, so its retry is still refused after both an upgrade and an `ALTER TABLE`.
+  is [recognized as that release did](retry-after-alter-and-upgrade-refused.md).
 - **Test:** `TransactionRetryTest.retryIsADuplicateAfterAlterTableOfAWriteWithoutTheKey`, `retryIsADuplicateIfAWriteAfterTheKeyHasBecomeInvalid` and `keyOfAnotherValueThatIsEqualInSqlIsRefused`; `RecordedOutcomeTest.anOutcomeOfFormatVersion1MatchesByItsRows`.

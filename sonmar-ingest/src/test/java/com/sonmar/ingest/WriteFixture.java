@@ -28,6 +28,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.assertj.core.api.ThrowableAssert;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 
 /** A gateway on a {@link FakeCluster}, and commands on tables with the bigint columns {@code id} and {@code n}. */
@@ -62,7 +63,7 @@ public abstract class WriteFixture {
         gateway.close();
     }
 
-    protected static WriteOptions createOptions(String text, String idempotencyKey) {
+    protected static WriteOptions createOptions(String text, @Nullable String idempotencyKey) {
         return new WriteOptions("UTC", idempotencyKey, null, () -> digestText(text), null, null, null, null);
     }
 

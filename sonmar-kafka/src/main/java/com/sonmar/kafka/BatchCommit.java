@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.ingest.LogWriteService;
-import com.sonmar.ingest.UnorderedUpdateException;
+import com.sonmar.ingest.RefusedUpdateException;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.kafka.client.SourceOptions;
 import java.util.HashMap;
@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
-/** Commits the decoded {@code records}. Only the write finds the updates that are out of order, so it moves those to the error table. */
+/** Commits the decoded {@code records}. Only the write finds the updates that are out of order or make their rows too large, so it moves those to the error table. */
 record BatchCommit(
         List<ConsumerRecord<byte[], byte[]>> records,
         BatchLayout layout,
@@ -39,10 +39,12 @@ record BatchCommit(
                                 new WriteCommand.Rows(layout.table(), batch.rows()),
                                 new WriteCommand.Rows(layout.errorTable(), batch.errorRows())));
                 return;
-            } catch (UnorderedUpdateException e) {
-                SonmarException reason =
-                        e.getState().toException("the key of this partial update has a later version or no row");
-                // Only a Debezium source has records without a row, and its table has no version column.
+            } catch (RefusedUpdateException e) {
+                if (options.isDebezium()) {
+                    // Its row indexes are not those of its records, so BatchBisector finds the record.
+                    throw e;
+                }
+                SonmarException reason = new SonmarException(e.getState(), e.getReason());
                 List<ConsumerRecord<byte[], byte[]>> accepted = listAcceptedRecords(batch);
                 e.getRowIndexes().stream().forEach(index -> refusals.put(accepted.get(index), reason));
                 batch = requireNonNull(DecodedBatch.tryDecodeRecords(records, layout, options, toJson, refusals));

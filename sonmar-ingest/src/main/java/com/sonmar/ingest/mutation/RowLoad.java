@@ -7,11 +7,12 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Booleans;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.format.TextFormat;
-import com.sonmar.ingest.UnorderedUpdateException;
+import com.sonmar.ingest.RefusedUpdateException;
 import com.sonmar.ingest.append.RowValidator;
 import com.sonmar.ingest.append.WriteMemoryPool;
 import com.sonmar.ingest.format.InputRows;
@@ -169,6 +170,7 @@ public final class RowLoad implements KeyedStatement {
                 batch -> output.accept(gatherChanges(batch)));
         for (RowKey key : keys) {
             if (foldRows(key, input, refusedUpdates) instanceof NetChange change) {
+                checkRowSize(change);
                 changes.addElement(change);
             }
         }
@@ -213,6 +215,39 @@ public final class RowLoad implements KeyedStatement {
         return change;
     }
 
+    /** If the row of {@code change} is too large, refuses an update that takes it beyond the limit. */
+    private void checkRowSize(NetChange change) {
+        // The estimate includes the replaced values, so it is an upper bound.
+        if (change.updates.isEmpty()
+                || change.getSizeInBytes() <= InputRows.MAX_ROW_BYTES
+                || measureRow(change, change.updates.size()) <= InputRows.MAX_ROW_BYTES) {
+            return;
+        }
+        int fittingCount = 0;
+        int oversizedCount = change.updates.size();
+        while (oversizedCount - fittingCount > 1) {
+            int updateCount = (fittingCount + oversizedCount) / 2;
+            if (measureRow(change, updateCount) > InputRows.MAX_ROW_BYTES) {
+                oversizedCount = updateCount;
+            } else {
+                fittingCount = updateCount;
+            }
+        }
+        int rowIndex = change.updates.get(fittingCount).index;
+        String reason = "this partial update gives its row %d bytes; the limit is %d"
+                .formatted(measureRow(change, oversizedCount), InputRows.MAX_ROW_BYTES);
+        BitSet rowIndexes = new BitSet();
+        rowIndexes.set(rowIndex);
+        throw new RefusedUpdateException(
+                SqlState.PROGRAM_LIMIT_EXCEEDED, "row %d: %s".formatted(rowIndex + 1, reason), reason, rowIndexes);
+    }
+
+    /** Returns the size of the row of {@code change} after its first {@code updateCount} updates. */
+    private long measureRow(NetChange change, int updateCount) {
+        NetChange partial = new NetChange(change.base, change.updates.subList(0, updateCount));
+        return RowValidator.getRowSizes(gatherChanges(List.of(partial)).rows())[0];
+    }
+
     private long getVersion(GivenRow given) {
         return requireNonNull((Long) given.input.rows().getColumn(versionColumn).getObject(given.row));
     }
@@ -244,7 +279,8 @@ public final class RowLoad implements KeyedStatement {
         GivenRow first = Collections.min(refusedUpdates, Comparator.comparingInt(GivenRow::index));
         BitSet rowIndexes = new BitSet();
         refusedUpdates.forEach(update -> rowIndexes.set(update.index));
-        throw new UnorderedUpdateException(
+        throw new RefusedUpdateException(
+                SqlState.INTEGRITY_CONSTRAINT_VIOLATION,
                 "row %d, column \"%s\", value \"%s\": key (%s) of table \"%s\" has a later version or no row; send the partial updates of a key in order, or send whole rows"
                         .formatted(
                                 first.index + 1,
@@ -253,6 +289,7 @@ public final class RowLoad implements KeyedStatement {
                                         .format(new Value(table.getColumnType(versionColumn), getVersion(first))),
                                 RowKey.of(table, first.input.rows(), first.row).formatValues(table),
                                 table.name()),
+                "the key of this partial update has a later version or no row",
                 rowIndexes);
     }
 

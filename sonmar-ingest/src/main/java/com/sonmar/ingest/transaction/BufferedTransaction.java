@@ -14,7 +14,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.ingest.CommitOutcome;
-import com.sonmar.ingest.UnorderedUpdateException;
+import com.sonmar.ingest.RefusedUpdateException;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.WriteTransaction;
@@ -340,7 +340,7 @@ final class BufferedTransaction implements WriteTransaction {
         long rowCount;
         try {
             rowCount = buffer.addRowLoad(stepCount, load, cut).getRowCount();
-        } catch (UnorderedUpdateException e) {
+        } catch (RefusedUpdateException e) {
             history.lookUpAllKeys();
             rowCount = history.findRecordedRowCount(stepCount, digest).orElseThrow(() -> e);
         }

@@ -80,6 +80,10 @@ record RecordedOutcome(
                 : OptionalLong.empty();
     }
 
+    boolean hasFormatVersion1() {
+        return digest.representation() == 0;
+    }
+
     byte[] encode() {
         ByteBuffer buffer =
                 ByteBuffer.allocate(2 * Varints.MAX_BYTES * (6 + tableIds.size() + rowCounts.size() + deletes.size()));

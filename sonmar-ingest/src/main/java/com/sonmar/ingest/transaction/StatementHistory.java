@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,9 +142,13 @@ final class StatementHistory {
                 && own.keyedDigest().request() == digest.request()) {
             return OptionalLong.of(own.keyedRowCount());
         }
-        return isKnownRetry()
-                ? knownOutcomes.firstEntry().getValue().findRowCount(writes.size(), digest)
-                : OptionalLong.empty();
+        if (!isKnownRetry()) {
+            return OptionalLong.empty();
+        }
+        RecordedOutcome first = knownOutcomes.firstEntry().getValue();
+        boolean hasKey = keys.getLast().stepIndex() == stepIndex;
+        return first.findRowCount(
+                writes.size(), first.hasFormatVersion1() && !hasKey ? digest.toFormatVersion1() : digest);
     }
 
     /** Throws if two writes have one key. Either could be a retry of the other. */
@@ -160,7 +165,7 @@ final class StatementHistory {
 
     /** Returns the outcome to record under each log key. */
     Map<String, byte[]> encodeOutcomes(long contentVersion, List<Long> tableIds, List<Long> rowCounts) {
-        WriteDigest digest = computeDigest();
+        WriteDigest digest = computeDigest(false);
         List<Integer> requestDigests = writes.stream()
                 .limit(RecordedOutcome.MAX_WRITE_DIGEST_COUNT)
                 .map(write -> (int) write.digest().request())
@@ -204,7 +209,8 @@ final class StatementHistory {
                 .toList();
         RecordedOutcome first = knownOutcomes.firstEntry().getValue();
         List<Long> rowCounts;
-        if (first.digest().matches(computeDigest()) && first.rowCounts().size() == writes.size()) {
+        if (first.digest().matches(computeDigest(first.hasFormatVersion1()))
+                && first.rowCounts().size() == writes.size()) {
             rowCounts = first.rowCounts();
         } else if (!hasSchemaChange && writes.stream().allMatch(this::isKeyedDuplicate)) {
             rowCounts = knownOutcomes.values().stream()
@@ -293,10 +299,15 @@ final class StatementHistory {
                 .toList();
     }
 
-    private WriteDigest computeDigest() {
+    private WriteDigest computeDigest(boolean isFormatVersion1) {
+        Set<Integer> keyedStepIndexes =
+                keys.stream().map(IdempotencyKey::stepIndex).collect(Collectors.toSet());
         WriteDigest digest = WriteDigest.EMPTY;
         for (Write write : writes) {
-            digest = digest.append(write.digest());
+            digest = digest.append(
+                    isFormatVersion1 && !keyedStepIndexes.contains(write.stepIndex())
+                            ? write.digest().toFormatVersion1()
+                            : write.digest());
         }
         for (HashCode statement : schemaStatements.values()) {
             digest = digest.append(WriteDigest.of(statement.asLong()));

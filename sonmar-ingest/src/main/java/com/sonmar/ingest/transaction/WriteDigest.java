@@ -62,6 +62,11 @@ record WriteDigest(long request, long rows, long representation) {
         return new WriteDigest(requestHash, rows, representation);
     }
 
+    /** Returns the digest of a write without a key in an outcome of format version 1, which identified an INSERT only by its rows. */
+    WriteDigest toFormatVersion1() {
+        return withRequest(rows);
+    }
+
     /** Returns, for each row, a hash of what {@link VectorHashes} ignores, or 0. */
     private static long[] hashRepresentations(Batch batch) {
         long[] hashes = new long[batch.rowCount()];

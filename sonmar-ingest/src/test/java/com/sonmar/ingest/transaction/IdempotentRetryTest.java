@@ -2,8 +2,16 @@ package com.sonmar.ingest.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Bytes;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.ingest.CommitOutcome;
 import com.sonmar.ingest.ConflictAction;
@@ -14,10 +22,12 @@ import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.WriteService;
 import com.sonmar.ingest.WriteTransaction;
 import com.sonmar.ingest.format.InputFormat;
+import com.sonmar.log.CommitRequest;
 import com.sonmar.log.CommitResult;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.RefusalReason;
 import com.sonmar.metadata.CatalogEdit;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -280,6 +290,82 @@ class IdempotentRetryTest extends WriteFixture {
             }
         }
         assertThat(cluster.getCatalog().findTable(9)).isEmpty();
+    }
+
+    @Test
+    void retryMatchesAnOutcomeOfFormatVersion1AfterAlterTable() {
+        commitInFormatVersion1(EVENTS, COUNTERS);
+        TableDefinition altered = addColumn(EVENTS);
+
+        assertThat(commitInserts(altered, COUNTERS, 1, createOptions("second", null))
+                        .isDuplicate())
+                .isTrue();
+        assertFails(
+                SqlState.INVALID_PARAMETER_VALUE,
+                () -> commitInserts(altered, COUNTERS, 2, createOptions("other", null)));
+        assertThat(cluster.readRows(COUNTERS)).containsExactly(List.of(1L, 1L));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "release 0.4.0 recorded only a hash of the former rows for an INSERT without a key",
+            withExceptions = SonmarException.class)
+    void retryMatchesAnOutcomeOfFormatVersion1AfterAlterTableOfAWriteWithoutAKey() {
+        commitInFormatVersion1(EVENTS, COUNTERS);
+
+        assertThat(commitInserts(EVENTS, addColumn(COUNTERS), 1, createOptions("second", null))
+                        .isDuplicate())
+                .isTrue();
+    }
+
+    /** That format has no statement digest for an INSERT without a key, and no representation in its two digests. */
+    private void commitInFormatVersion1(TableDefinition firstTable, TableDefinition secondTable) {
+        cluster.commitHandler = request -> {
+            cluster.commitHandler = cluster.log::commit;
+            Map<String, byte[]> outcomes = Map.copyOf(Maps.transformValues(
+                    request.outcomesByKey(),
+                    bytes -> Bytes.concat(
+                            new byte[] {1},
+                            Arrays.copyOfRange(bytes, 1, 17),
+                            Arrays.copyOfRange(bytes, 25, 41),
+                            Arrays.copyOfRange(bytes, 49, bytes.length))));
+            return cluster.log.commit(new CommitRequest(
+                    request.contentVersion(),
+                    request.parts(),
+                    request.writtenKeys(),
+                    request.conditions(),
+                    outcomes,
+                    request.registers(),
+                    request.barrier(),
+                    request.reservation()));
+        };
+        commitInserts(firstTable, secondTable, 1, NO_KEY);
+    }
+
+    private TableDefinition addColumn(TableDefinition table) {
+        TableDefinition altered = table.withColumns(
+                List.of(COLUMNS.getFirst(), COLUMNS.getLast(), new Column(3, "added", DataType.BIGINT, true)));
+        cluster.setTables(altered, table.isKeyed() ? EVENTS : COUNTERS);
+        return altered;
+    }
+
+    /** Inserts a row into each table, the first with a key. */
+    private CommitOutcome commitInserts(
+            TableDefinition firstTable, TableDefinition secondTable, long secondValue, WriteOptions secondOptions) {
+        try (WriteTransaction transaction = gateway.beginTransaction()) {
+            transaction.add(createRowInsert(firstTable, 1), createOptions("first", "key-1"));
+            transaction.add(createRowInsert(secondTable, secondValue), secondOptions);
+            return transaction.commit(0);
+        }
+    }
+
+    private static WriteCommand createRowInsert(TableDefinition table, long value) {
+        List<Expression> row = table.columns().stream()
+                .map(column -> COLUMNS.contains(column)
+                        ? createConstant(value)
+                        : new Expression.Constant(Value.ofNull(column.type())))
+                .toList();
+        return new WriteCommand.Insert(table, new PlanNode.Values(table.getColumnTypes(), List.of(row)), null);
     }
 
     private static WriteOptions createOptionsAfterDelete(String key, long executionId) {

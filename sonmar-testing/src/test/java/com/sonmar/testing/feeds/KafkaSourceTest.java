@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class KafkaSourceTest extends KafkaFixture {
@@ -213,8 +212,6 @@ class KafkaSourceTest extends KafkaFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            "The halves of a failed batch are committed one by one, so an update no longer meets the row that follows it")
     void anOversizedUpdateRejectsNoOtherRecordOfItsBatch() throws Exception {
         broker.createTopic("halved", 1);
         cluster.execute(
@@ -225,10 +222,13 @@ class KafkaSourceTest extends KafkaFixture {
                 0,
                 "{\"_op\": \"update\", \"id\": 1, \"v\": 2, \"notes\": \"later\"}",
                 "{\"_op\": \"update\", \"id\": 9, \"v\": 2, \"notes\": \"%s\"}".formatted("n".repeat(100_000)),
+                "{\"_op\": \"update\", \"id\": 9, \"v\": 3}",
                 "{\"id\": 1, \"v\": 1}");
         createSource("halved", "");
-        waitForRecords("halved", 3);
+        waitForRecords("halved", 4);
 
+        assertThat(queryText("SELECT id, v, coalesce(notes, 'none') FROM halved ORDER BY id"))
+                .isEqualTo("1 2 later; 9 3 none");
         assertThat(queryText("SELECT kafka_offset FROM halved_errors ORDER BY 1"))
                 .isEqualTo("1");
     }
