@@ -1,5 +1,9 @@
 package com.sonmar.node;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.common.io.ByteStreams;
+import com.sun.net.httpserver.HttpContext;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.MemoryTree;
 import com.sonmar.common.memory.MemoryUse;
@@ -38,6 +42,13 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 public final class NodeHttpServer implements AutoCloseable {
     private static final int ACCEPT_BACKLOG = 4096;
     private static final int MAX_WRITE_BYTES = 16 << 10;
+    private static final long MAX_DISCARDED_BODY_BYTES = 1L << 30;
+    /** Two stream buffers of 8 KiB, and twice the longest write. */
+    private static final int IDLE_CONNECTION_BYTES = (16 << 10) + 2 * MAX_WRITE_BYTES;
+    /** The object store writes 128 KiB at once. */
+    private static final int IDLE_S3_CONNECTION_BYTES = 272 << 10;
+
+    private static final int TLS_CONNECTION_BYTES = 64 << 10;
 
     /** A starting node must not answer 404, which tells an S3 client that the object does not exist. */
     private static final HttpHandler STARTING_HANDLER =
@@ -52,6 +63,7 @@ public final class NodeHttpServer implements AutoCloseable {
 
     private final HttpServer server;
     private final NodeAddress address;
+    private final IdleConnectionLimit idleConnectionLimit;
     private final PrometheusMeterRegistry meterRegistry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private volatile Supplier<Health> healthCheck = () -> Health.NOT_READY;
     private final AtomicReference<HttpHandler> roleHandler = new AtomicReference<>(STARTING_HANDLER);
@@ -83,9 +95,10 @@ public final class NodeHttpServer implements AutoCloseable {
                                 MemoryTree.PROCESS.getAccount(MemoryUse.HTTP_REQUESTS),
                                 tls.isPresent())
                         : Thread::startVirtualThread);
-        server.createContext("/", exchange -> routeRequest(exchange, role))
-                .getFilters()
-                .add(new OriginGuard(!(server instanceof HttpsServer)));
+        HttpContext context = server.createContext("/", exchange -> routeRequest(exchange, role));
+        idleConnectionLimit = new IdleConnectionLimit(context, MemoryTree.PROCESS.getAccount(MemoryUse.IDLE_HTTP_CONNECTIONS),
+                (role == Role.OBJECT_STORE ? IDLE_S3_CONNECTION_BYTES : IDLE_CONNECTION_BYTES) + (tls.isPresent() ? TLS_CONNECTION_BYTES : 0));
+        context.getFilters().addAll(List.of(idleConnectionLimit, new OriginGuard(!(server instanceof HttpsServer))));
         server.start();
     }
 
@@ -115,6 +128,7 @@ public final class NodeHttpServer implements AutoCloseable {
     @Override
     public void close() {
         server.stop(0);
+        idleConnectionLimit.close();
         meterRegistry.close();
     }
 
@@ -149,9 +163,16 @@ public final class NodeHttpServer implements AutoCloseable {
         URI uri = exchange.getRequestURI();
         boolean isS3Operation = role == Role.OBJECT_STORE && uri.getRawQuery() != null;
         if (uri.getPath().equals("/health") && !isS3Operation) {
+            RequestMemoryExecutor.cancelEviction();
             sendHealth(exchange);
         } else if (uri.getPath().equals("/metrics") && !isS3Operation) {
+            RequestMemoryExecutor.cancelEviction();
             sendText(exchange, HttpURLConnection.HTTP_OK, meterRegistry.scrape());
+        } else if (RequestMemoryExecutor.isOverflowRequest()) {
+            discardBody(exchange);
+            exchange.getResponseHeaders().set("Retry-After", "1");
+            sendError(exchange, HttpURLConnection.HTTP_UNAVAILABLE, SqlState.INSUFFICIENT_RESOURCES,
+                    "the gateway is overloaded: its open HTTP requests have filled their share of its heap; retry later");
         } else if (requiresCertificate(role)
                 && exchange instanceof HttpsExchange secured
                 && !hasClientCertificate(secured)) {
@@ -174,6 +195,17 @@ public final class NodeHttpServer implements AutoCloseable {
 
     private static void sendText(HttpExchange exchange, int status, String text) throws IOException {
         sendResponse(exchange, status, "text/plain; version=0.0.4; charset=utf-8", text);
+    }
+
+    static void sendError(HttpExchange exchange, int status, SqlState state, String message) throws IOException {
+        ObjectNode body = JsonNodeFactory.instance.objectNode();
+        body.putObject("error").put("code", state.getCode()).put("message", message);
+        sendResponse(exchange, status, "application/json", body.toString());
+    }
+
+    /** Precedes an error reply. Closing a socket with unread input resets it, and the client would not receive the error. */
+    public static void discardBody(HttpExchange exchange) throws IOException {
+        ByteStreams.exhaust(ByteStreams.limit(exchange.getRequestBody(), MAX_DISCARDED_BODY_BYTES));
     }
 
     /** Writes in slices, because the JDK's server keeps a buffer of twice the longest write for each connection. */

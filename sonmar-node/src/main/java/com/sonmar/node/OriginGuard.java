@@ -31,14 +31,9 @@ final class OriginGuard extends Filter {
             chain.doFilter(exchange);
             return;
         }
-        ObjectNode body = JsonNodeFactory.instance.objectNode();
-        body.putObject("error")
-                .put("code", SqlState.INVALID_AUTHORIZATION_SPECIFICATION.getCode())
-                .put(
-                        "message",
+        NodeHttpServer.sendError(exchange, HttpURLConnection.HTTP_FORBIDDEN, SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
                         "the %s header \"%s\" names another web origin"
                                 .formatted(foreignHeader, headers.getFirst(foreignHeader)));
-        NodeHttpServer.sendResponse(exchange, HttpURLConnection.HTTP_FORBIDDEN, "application/json", body.toString());
     }
 
     @Override

@@ -1,5 +1,11 @@
 package com.sonmar.tiering;
 
+import com.sonmar.metadata.ClusterInfo;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.CacheShares;
+import java.lang.ref.Reference;
+import org.awaitility.core.ConditionTimeoutException;
+import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -107,6 +113,28 @@ class OffloadStoreTest {
                 assertThatThrownBy(() -> store.readEntries(new ReadRequest(0, end, 1L, MAX_READ_BYTES, Duration.ZERO)))
                         .hasFieldOrPropertyWithValue("state", SqlState.SNAPSHOT_TOO_OLD);
             }
+        }
+    }
+
+    /** A paused table retains every segment since its pause. Other caches of this JVM may shrink during an attempt. */
+    @Test
+    void countsListingsAmongTheCaches(@TempDir Path directory) {
+        try (TieringFixture fixture = new TieringFixture(directory, Map.of())) {
+            fixture.stopNode("tiering-1");
+            ClusterInfo cluster = fixture.metadata.getClusterInfo();
+            int segmentCount = 50;
+            OffloadStore writer = new OffloadStore(fixture.store, cluster);
+            for (int start = 0; start < segmentCount; start++) {
+                writer.writeEmptySegment(new SegmentRange(0, start, start + 1));
+            }
+            CacheShares caches = MemoryTree.PROCESS.getCaches();
+            await().atMost(Duration.ofMinutes(1)).ignoreException(ConditionTimeoutException.class).untilAsserted(() -> {
+                OffloadStore reader = new OffloadStore(fixture.store, cluster);
+                long initialBytes = caches.getSizeInBytes();
+                assertThat(reader.listRanges(0)).hasSize(segmentCount);
+                await().atMost(Duration.ofSeconds(5)).untilAsserted(() -> assertThat(caches.getSizeInBytes() - initialBytes).isGreaterThan(64L * segmentCount));
+                Reference.reachabilityFence(reader);
+            });
         }
     }
 

@@ -1,5 +1,6 @@
 package com.sonmar.logoffload;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import static com.google.common.base.Verify.verify;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
@@ -62,6 +63,7 @@ public final class OffloadStore {
     private static final Pattern BACKUP_INDEX_NAME = Pattern.compile("/index-(\\d{1,18})/[^/]+$");
     private static final int REQUEST_PARALLELISM = 16;
     private static final int ENTRY_OVERHEAD_BYTES = 80;
+    private static final long LISTED_SEGMENT_BYTES = 96;
 
     /** A read fetches whole blocks, so it exceeds its requested size by about this much for each table. */
     private static final int BLOCK_BYTES = 128 << 10;
@@ -77,8 +79,9 @@ public final class OffloadStore {
     /** The listed indexes that release 0.3 wrote for a backup. */
     private final Map<SegmentRange, String> backupIndexLocations = new ConcurrentHashMap<>();
 
-    /** The last listing of each shard's segments, by start position. */
-    private final Map<Integer, NavigableMap<Long, SegmentRange>> listings = new ConcurrentHashMap<>();
+    /** The last listing of each shard's segments, by start position. They grow for as long as a table's tiering is paused. */
+    private final Cache<Integer, NavigableMap<Long, SegmentRange>> listings = Caches.<Integer, NavigableMap<Long, SegmentRange>>create(
+            HeapLimit.OFFLOAD_LISTINGS.getBytes(), listing -> LISTED_SEGMENT_BYTES * listing.size()).synchronous();
 
     /** By location, the positions to which this process has reduced an object. */
     private final Map<String, RangeSet<Long>> retainedPositions = new ConcurrentHashMap<>();
@@ -262,7 +265,7 @@ public final class OffloadStore {
     /** Reads within one segment. It throws SQLSTATE 72000 if the requested entries are not stored. */
     public ReadResult readEntries(ReadRequest request) {
         SegmentRange range = findSegment(
-                        listings.getOrDefault(request.shard(), Collections.emptyNavigableMap()), request.fromPosition())
+                        listings.asMap().getOrDefault(request.shard(), Collections.emptyNavigableMap()), request.fromPosition())
                 .or(() -> findSegment(listSegments(request.shard()), request.fromPosition()))
                 .orElseThrow(() -> createExpiredError(request, "no offloaded segment covers it"));
         try {
@@ -271,7 +274,7 @@ public final class OffloadStore {
             if (e.getState() != SqlState.UNDEFINED_FILE) {
                 throw e;
             }
-            listings.remove(range.shard());
+            listings.invalidate(range.shard());
             throw createExpiredError(request, e.getMessage());
         }
     }

@@ -28,6 +28,8 @@ public enum HeapLimit {
     RESULT_PAGE(Kind.STEP, 1.0 / 128),
     CUBE_SLICE(Kind.STEP, 1.0 / 128),
     REUSED_BUFFER(Kind.STEP, 1.0 / 256),
+    /** The repeated vectors that all compiled expressions together retain for their constants. */
+    CONSTANT_VECTORS(Kind.STEP, 1.0 / 64),
     SEGMENT_WRITE(Kind.STEP, 1.0 / 64),
 
     WRITE_POOL(Kind.POOL, 1.0 / 5),
@@ -47,6 +49,7 @@ public enum HeapLimit {
     TIERED_CHUNKS(Kind.CACHE, 0.05),
     ERASED_CHUNKS(Kind.CACHE, 0.01),
     OFFLOAD_INDEXES(Kind.CACHE, 0.02),
+    OFFLOAD_LISTINGS(Kind.CACHE, 0.02),
     SUPERSEDED_ROWS(Kind.CACHE, 0.02),
     SEGMENT_INDEXES(Kind.CACHE, 1.0 / 14),
     PREPARED_SCANS(Kind.CACHE, 1.0 / 24),

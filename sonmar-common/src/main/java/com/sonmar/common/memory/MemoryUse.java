@@ -31,6 +31,9 @@ public enum MemoryUse {
     CONNECTIONS("connections", 0.25, Duration.ZERO),
     /** The fixed cost of each HTTP request that a gateway is reading or serving. */
     HTTP_REQUESTS("HTTP requests", 0.25, Duration.ZERO),
+    /** The buffers of the HTTP connections that wait for their next request. */
+    IDLE_HTTP_CONNECTIONS("idle HTTP connections", 0.125, Duration.ZERO),
+    SAVEPOINTS("savepoints", 0.125, Duration.ZERO),
     /** The bodies that uploads keep in order to decode them again after DDL. */
     UPLOAD_BODIES("upload bodies", 0.0625, Duration.ZERO),
     // These grow while they run, so their pools apply the limits and the timeouts of the node's settings.

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.http;
 
+import com.sonmar.node.NodeHttpServer;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.ByteStreams;
@@ -25,7 +26,6 @@ import org.slf4j.LoggerFactory;
 public final class HttpApi implements HttpHandler {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpApi.class);
     private static final Pattern EVENTS_PATH = Pattern.compile("/v1/tables/(.+)/events");
-    private static final long MAX_DISCARDED_BODY_BYTES = 1L << 30;
 
     private final StatementMetrics metrics;
 
@@ -125,8 +125,7 @@ public final class HttpApi implements HttpHandler {
         if (error.getState() == SqlState.INTERNAL_ERROR) {
             LOGGER.error("{} {} failed", exchange.getRequestMethod(), exchange.getRequestURI(), error);
         }
-        // Closing a socket with unread input resets it, and the client would not receive the error.
-        ByteStreams.exhaust(ByteStreams.limit(exchange.getRequestBody(), MAX_DISCARDED_BODY_BYTES));
+        NodeHttpServer.discardBody(exchange);
         if (HttpFailure.getStatus(error) == HttpURLConnection.HTTP_UNAUTHORIZED) {
             exchange.getResponseHeaders().set("WWW-Authenticate", BasicAuthentication.CHALLENGE);
         }

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.session;
 
+import com.sonmar.gateway.session.Savepoints.Savepoint;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.AfterCommit;
 import com.sonmar.common.error.SonmarException;
@@ -50,7 +51,7 @@ final class Transaction {
     private final PendingSchemaChanges schemaChanges;
     private final RetryHistory retryHistory = new RetryHistory();
     private final Cursors cursors = new Cursors();
-    private final List<Savepoint> savepoints = new ArrayList<>();
+    private final Savepoints savepoints = new Savepoints();
     private final ChangeList changes = new ChangeList();
 
     private @Nullable WriteTransaction writes;
@@ -68,15 +69,6 @@ final class Transaction {
 
     /** @param tags the final tag of each change that is not reported; {@code duplicateKey} is that of {@link CommitOutcome} */
     record Result(List<String> tags, @Nullable String duplicateKey) {}
-
-    private record Savepoint(
-            long id,
-            String name,
-            int writeMarker,
-            int changeCount,
-            int schemaStepCount,
-            long cursorCount,
-            SessionVariables.Changes variableChanges) {}
 
     Transaction(
             SessionServices services,
@@ -161,12 +153,12 @@ final class Transaction {
     }
 
     long getSavepointId() {
-        return savepoints.isEmpty() ? 0 : savepoints.getLast().id();
+        return savepoints.findLast() instanceof Savepoint last ? last.id() : 0;
     }
 
     void createSavepoint(String name) {
         checkInBlock("SAVEPOINT");
-        savepoints.add(new Savepoint(
+        savepoints.addSavepoint(new Savepoint(
                 ++savepointCount,
                 name,
                 writes == null ? 0 : writes.createSavepoint(),
@@ -179,13 +171,12 @@ final class Transaction {
 
     void releaseSavepoint(String name) {
         checkInBlock("RELEASE SAVEPOINT");
-        savepoints.subList(getSavepointIndex(name), savepoints.size()).clear();
+        savepoints.releaseSavepoint(name);
     }
 
     void rollBackToSavepoint(String name) {
         checkInBlock("ROLLBACK TO SAVEPOINT");
-        savepoints.subList(getSavepointIndex(name) + 1, savepoints.size()).clear();
-        restoreSavepoint(savepoints.getLast());
+        restoreSavepoint(savepoints.removeAfter(name));
         status = TransactionStatus.IN_TRANSACTION;
     }
 
@@ -461,10 +452,10 @@ final class Transaction {
         if (isInBlock()) {
             status = TransactionStatus.FAILED;
         }
-        if (savepoints.isEmpty()) {
-            discardChanges();
+        if (savepoints.findLast() instanceof Savepoint last) {
+            restoreSavepoint(last);
         } else {
-            restoreSavepoint(savepoints.getLast());
+            discardChanges();
         }
     }
 
@@ -478,14 +469,6 @@ final class Transaction {
         cursors.closeOpenedSince(savepoint.cursorCount());
         variables.restoreChanges(savepoint.variableChanges());
         cuts.releaseSharedCut();
-    }
-
-    private int getSavepointIndex(String name) {
-        int index = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
-        if (index < 0) {
-            throw SqlState.INVALID_SAVEPOINT_SPECIFICATION.toException("savepoint \"%s\" does not exist", name);
-        }
-        return index;
     }
 
     void checkInBlock(String statementName) {

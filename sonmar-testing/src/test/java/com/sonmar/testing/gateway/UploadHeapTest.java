@@ -34,7 +34,7 @@ class UploadHeapTest {
     @Test
     void refusesOpenUploadsThatExceedTheirMemory() throws IOException, InterruptedException, SQLException {
         cluster.execute("CREATE TABLE open_uploads (id int)");
-        URI uri = cluster.getProcesses().getNode(TestCluster.FIRST_GATEWAY).getHttpUri("/v1/tables/missing/events");
+        URI uri = getUri("/v1/tables/missing/events");
         HttpRequest probe = HttpRequest.newBuilder(uri)
                 .POST(HttpRequest.BodyPublishers.ofString("{}"))
                 .build();
@@ -62,5 +62,45 @@ class UploadHeapTest {
                                     .statusCode()
                             == HttpURLConnection.HTTP_NOT_FOUND);
         }
+    }
+
+    /** The account has room for about 2,000 requests. Half of the stalled ones have not completed their headers. */
+    @Test
+    void answersMonitoringWhileStalledRequestsFillTheirMemory() throws IOException, InterruptedException {
+        List<Socket> sockets = new ArrayList<>();
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            try {
+                while (sockets.size() < 2600) {
+                    String end = sockets.size() % 2 == 0 ? "" : "Content-Length: 100\r\n\r\n";
+                    sockets.add(sendRequest("POST /v1/tables/missing/events HTTP/1.1\r\nHost: localhost\r\n" + end));
+                    if (sockets.size() % 10 == 0) {
+                        assertThat(getPath(client, "/health").body()).contains("ready");
+                    }
+                }
+                assertThat(getPath(client, "/metrics").body()).contains("use=\"http_requests\"");
+                HttpResponse<String> refusal = getPath(client, "/");
+                assertThat(refusal.statusCode()).isEqualTo(HttpURLConnection.HTTP_UNAVAILABLE);
+                assertThat(refusal.body()).contains("53000");
+            } finally {
+                for (Socket socket : sockets) {
+                    socket.close();
+                }
+            }
+        }
+    }
+
+    private Socket sendRequest(String request) throws IOException {
+        URI uri = getUri("/");
+        Socket socket = new Socket(uri.getHost(), uri.getPort());
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+        return socket;
+    }
+
+    private HttpResponse<String> getPath(HttpClient client, String path) throws IOException, InterruptedException {
+        return client.send(HttpRequest.newBuilder(getUri(path)).build(), HttpResponse.BodyHandlers.ofString());
+    }
+
+    private URI getUri(String path) {
+        return cluster.getProcesses().getNode(TestCluster.FIRST_GATEWAY).getHttpUri(path);
     }
 }
