@@ -1,5 +1,8 @@
 package com.sonmar.testing.refresh;
 
+import org.junit.jupiter.api.AfterEach;
+import java.sql.SQLException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -21,9 +24,7 @@ class LongTailSummaryTest {
     private final Instant startTime = Instant.now().truncatedTo(ChronoUnit.MINUTES);
     private int nextStore;
 
-    @Test
-    void viewsStartFromASummaryWithoutScanningTheTail() throws Exception {
-        try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(Role.GATEWAY, 2)
+    private final TestCluster cluster = TestCluster.start(options -> options.setNodeCount(Role.GATEWAY, 2)
                         .setNodeCount(Role.WORKER, 2)
                         .addJvmOption(Role.WORKER, "-XX:MaxDirectMemorySize=512m")
                         .putSetting("cache.replica-count", "1")
@@ -32,21 +33,67 @@ class LongTailSummaryTest {
                         .putSetting("tiering.interval", "1h")
                         .putSetting("summary.min-rows", "1000")
                         .putSetting("summary.max-cell-fraction", "0.95"));
-                RefreshChecker checker = new RefreshChecker(cluster, "UTC")) {
-            cluster.execute(
-                    "CREATE TABLE events (t timestamptz, store integer, amount bigint) WITH (time_column = 't')",
-                    writeInsert(40, 30),
-                    "CALL sonmar.tier('events')");
-            long cellCount = waitForSummaryStart(checker, Long.MAX_VALUE);
 
-            // The tail has both history and recent times.
-            for (int ageMinutes = 38; ageMinutes >= 0; ageMinutes -= 2) {
-                cluster.execute(writeInsert(ageMinutes, 2));
-                // A refresh reads each insert as a change set of its own.
-                checker.checkRefresh(writePanel(nextStore - 1));
-            }
-            // Until the changes are trimmed, a new view reads all of its store's rows in the tail.
-            waitForSummaryStart(checker, cellCount + 20L * BATCH_ROW_COUNT / STORE_COUNT * 9 / 10);
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void viewsStartFromASummaryWithoutScanningTheTail() throws SQLException {
+        try (RefreshChecker checker = new RefreshChecker(cluster, "UTC")) {
+            createTrimmedTail(checker);
+        }
+    }
+
+    /** Changes are trimmed in the background, so this starts new views until one scans. */
+    @Test
+    @ExpectedToFail(value = "a keyed table has no cube to replace the trimmed changes", withExceptions = TailScanException.class)
+    void viewsOfAKeyedTableStartWithoutScanningTheTail() throws SQLException {
+        try (RefreshChecker checker = new RefreshChecker(cluster, "UTC")) {
+            cluster.execute(
+                    "CREATE TABLE events (t timestamptz NOT NULL, store integer, amount bigint PRIMARY KEY) WITH (time_column = 't')",
+                    writeInsert(40, 30),
+                    "CALL sonmar.tier('events')",
+                    "CREATE MATERIALIZED VIEW totals AS SELECT date_trunc('minute', t) AS minute, store, count(*), sum(amount) FROM events GROUP BY 1, 2");
+            waitForSummaryStart(checker, Long.MAX_VALUE);
+            writeTail(checker);
+            await().during(TIMEOUT).atMost(TIMEOUT.multipliedBy(2)).pollInterval(Duration.ofSeconds(1)).pollInSameThread().until(() -> {
+                String plan = checker.explainRefresh(writePanel(nextStore++));
+                if (plan.contains("Cache: not used")) {
+                    throw new TailScanException(plan);
+                }
+                return true;
+            });
+        }
+    }
+
+    /** The only expected failure, which a failed assertion of the setup cannot be taken for. */
+    private static final class TailScanException extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+
+        TailScanException(String plan) {
+            super("a new view has scanned the tail: " + plan);
+        }
+    }
+
+    private void createTrimmedTail(RefreshChecker checker) throws SQLException {
+        cluster.execute(
+                "CREATE TABLE events (t timestamptz, store integer, amount bigint) WITH (time_column = 't')",
+                writeInsert(40, 30),
+                "CALL sonmar.tier('events')");
+        long cellCount = waitForSummaryStart(checker, Long.MAX_VALUE);
+        writeTail(checker);
+        // Until the changes are trimmed, a new view reads all of its store's rows in the tail.
+        waitForSummaryStart(checker, cellCount + 20L * BATCH_ROW_COUNT / STORE_COUNT * 9 / 10);
+    }
+
+    /** The tail has both history and recent times. */
+    private void writeTail(RefreshChecker checker) throws SQLException {
+        for (int ageMinutes = 38; ageMinutes >= 0; ageMinutes -= 2) {
+            cluster.execute(writeInsert(ageMinutes, 2));
+            // A refresh reads each insert as a change set of its own.
+            checker.checkRefresh(writePanel(nextStore - 1));
         }
     }
 
