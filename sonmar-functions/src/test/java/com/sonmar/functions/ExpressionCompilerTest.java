@@ -1,5 +1,10 @@
 package com.sonmar.functions;
 
+import com.sonmar.functions.numeric.NumericMath;
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
+import java.math.BigDecimal;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -188,6 +193,53 @@ class ExpressionCompilerTest {
                 .isTrue();
         assertThat(testContainment("[" + elements + "]", "[" + elements + ", " + elementFormat.formatted(-1) + "]"))
                 .isFalse();
+    }
+
+    /** Each constant's vector for a whole batch has 64 KiB, and those of all constants exceed the heap. */
+    @Test
+    void retainsOnlySomeVectorsOfManyConstants() {
+        Batch rows = Batch.of(LongVector.of(new long[Batch.TARGET_ROW_COUNT]));
+        int constantCount = (int) (Runtime.getRuntime().maxMemory() / (60 << 10));
+        List<Evaluator> evaluators = IntStream.range(0, constantCount)
+                .mapToObj(number -> ExpressionCompiler.compile(new Constant(Value.ofBigint(number)), CONTEXT))
+                .toList();
+        for (int index = 0; index < constantCount + 10; index++) {
+            long number = index % constantCount;
+            assertThat(evaluators.get((int) number).evaluate(rows).getObject(Batch.TARGET_ROW_COUNT - 1)).isEqualTo(number);
+        }
+    }
+
+    @Test
+    void interruptEndsTheFoldingAndEvaluationOfALargeExpression() {
+        Expression sum = Stream.iterate(NUMBER, half -> createCall("+", half, half)).skip(13).findFirst().orElseThrow();
+        Evaluator evaluator = ExpressionCompiler.compile(sum, CONTEXT);
+        assertCanceledByInterrupt(() -> ConstantFolder.fold(sum, CONTEXT));
+        assertCanceledByInterrupt(() -> evaluator.evaluate(BATCH));
+    }
+
+    @Test
+    void interruptEndsALogarithmWithThousandsOfDigits() {
+        assertCanceledByInterrupt(() -> NumericMath.computeLogarithm(BigDecimal.ONE.add(new BigDecimal("1e-3000")), BigDecimal.TWO));
+    }
+
+    /** A logarithm with all 16,383 decimals allocates gigabytes. */
+    @Test
+    void estimatesAPowerFromTheLeadingDigitsOfItsBase() {
+        BigDecimal number = new BigDecimal("1e-16383");
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        assertThat(NumericMath.computePower(number, number)).isEqualTo(BigDecimal.ONE.setScale(1000));
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(200 << 20);
+        assertThat(NumericMath.computePower(BigDecimal.ONE.add(number), new BigDecimal("1e16383")).doubleValue()).isEqualTo(Math.E);
+    }
+
+    private static void assertCanceledByInterrupt(Runnable action) {
+        Thread.currentThread().interrupt();
+        try {
+            assertState(action, SqlState.QUERY_CANCELED);
+        } finally {
+            Thread.interrupted();
+        }
     }
 
     private static boolean testContainment(String container, String part) {

@@ -137,6 +137,31 @@ class LargeQueryTest {
         assertThat(cluster.getProcesses().getNodes()).allMatch(NodeStatus::isRunning);
     }
 
+    /** The arguments of one batch take 56 MB. */
+    @Test
+    void aggregatesLongNumbersThatAreComputedFromShortOnes() throws Exception {
+        assertThat(startQuery(
+                "SELECT count(*) FROM (SELECT max(amount + 1) m FROM (SELECT id, id * 1e-16383 AS amount FROM items WHERE id < 9000) s GROUP BY id) g WHERE m > 1")
+                        .get())
+                .containsExactly(toRow(8999));
+        assertThat(startQuery("SELECT (max(n * 1e-16383 + 1) > 1)::int FROM generate_series(1, 9000) n").get()).containsExactly(toRow(1));
+    }
+
+    /** Each level doubles the nodes of the inlined expression. */
+    @Test
+    void workersReserveTheNodesOfInlinedExpressions() throws SQLException {
+        String query = "SELECT peer + 1 AS x FROM items WHERE peer < 3";
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            for (int depth = 1; depth <= 15; depth++) {
+                query = "SELECT x + x AS x FROM (" + query + ") s";
+                if (depth == 10) {
+                    assertThat(client.queryValue("SELECT sum(x) FROM (" + query + ") s")).isEqualTo("6144");
+                }
+            }
+            client.assertFails("53200", "SELECT sum(x) FROM (" + query + ") s");
+        }
+    }
+
     /** Each of the table's 15 loads has a run of wide values, so they are in both tiers and on every worker. */
     @Test
     void aggregatesWideValuesOverTheWholeTable() throws Exception {

@@ -38,7 +38,7 @@ record TaskRun(
             MemoryBudget budget,
             Function<TaskRun, List<SplitReceipt>> feeder) {
         try (ScanAdmission.Ticket ticket = resources.admission().new Ticket()) {
-            budget.createReservation().resize(task.countBuildBytes());
+            budget.createReservation().resize(task.countBuildBytes() + task.estimateExpressionBytes());
             ScanScheduler.Account account = resources.scheduler().new Account(resources.isForCache());
             if (output == null) {
                 FragmentExecutor executor = new FragmentExecutor(task.stages(), task.output(), task.context(), budget);

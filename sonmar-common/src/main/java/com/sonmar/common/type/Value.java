@@ -34,7 +34,7 @@ public record Value(DataType type, @Nullable Object object) {
             case Long value -> value.compareTo((Long) right);
             case Double value -> Double.compare(value + 0.0, (Double) right + 0.0);
             case ByteString value -> value.compareTo((ByteString) right);
-            case BigDecimal value -> value.compareTo((BigDecimal) right);
+            case BigDecimal value -> LongDecimals.compareValues(value, (BigDecimal) right);
             case Interval value -> value.compareTo((Interval) right);
             case List<?> value ->
                 Arrays.compare(value.toArray(), ((List<?>) right).toArray(), Comparator.nullsLast(Value::compare));

@@ -1,5 +1,6 @@
 package com.sonmar.execution.aggregate;
 
+import com.sonmar.common.type.LongDecimals;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteArrayDataOutput;
@@ -71,8 +72,8 @@ final class DecimalMoments implements GroupState {
     public void addValue(Vector values, int row) {
         BigDecimal value = (BigDecimal) requireNonNull(values.getObject(row));
         count++;
-        sum = sum.add(value);
-        squareSum = squareSum.add(value.multiply(value));
+        sum = LongDecimals.addValues(sum, value);
+        squareSum = LongDecimals.addValues(squareSum, value.multiply(value));
     }
 
     @Override
@@ -123,7 +124,7 @@ final class DecimalMoments implements GroupState {
 
     private void addState(ByteBuffer input, int sign) {
         count += sign * input.getLong();
-        sum = sum.add(BoxedValues.readDecimal(input).multiply(BigDecimal.valueOf(sign)));
-        squareSum = squareSum.add(BoxedValues.readDecimal(input).multiply(BigDecimal.valueOf(sign)));
+        sum = LongDecimals.addValues(sum, BoxedValues.readDecimal(input).multiply(BigDecimal.valueOf(sign)));
+        squareSum = LongDecimals.addValues(squareSum, BoxedValues.readDecimal(input).multiply(BigDecimal.valueOf(sign)));
     }
 }

@@ -1,5 +1,6 @@
 package com.sonmar.execution.aggregate;
 
+import com.sonmar.common.type.LongDecimals;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
@@ -220,7 +221,7 @@ final class DecimalSumAccumulator implements Accumulator {
         }
         int addedDigitCount = scale - value.scale();
         if ((function == AggregateFunction.COUNTED_SUM ? addedDigitCount >= 0 : addedDigitCount == 0)
-                && value.precision() + addedDigitCount <= DataType.MAX_LONG_PRECISION) {
+                && LongDecimals.getPrecision(value) + addedDigitCount <= DataType.MAX_LONG_PRECISION) {
             addUnscaled(group, count, value.movePointRight(scale).longValue());
         } else {
             addBoxed(group, count, value);
@@ -244,7 +245,7 @@ final class DecimalSumAccumulator implements Accumulator {
             boxedCounts = Arrays.copyOf(boxedCounts, boxedSums.length);
         }
         BigDecimal previous = boxedSums[group];
-        boxedSums[group] = previous == null ? value : previous.add(value);
+        boxedSums[group] = previous == null ? value : LongDecimals.addValues(previous, value);
         boxedDigitBytes += estimateBoxedBytes(boxedSums[group]) - estimateBoxedBytes(previous);
         boxedCounts[group] += count;
     }
@@ -267,8 +268,7 @@ final class DecimalSumAccumulator implements Accumulator {
             } else if (countsAndSums[2 * group] == 0 && countsAndSums[2 * group + 1] == 0) {
                 sums.appendObject(boxed);
             } else {
-                sums.appendObject(BigDecimal.valueOf(countsAndSums[2 * group + 1], scale)
-                        .add(Objects.requireNonNullElse(boxed, BigDecimal.ZERO)));
+                sums.appendObject(LongDecimals.addValues(BigDecimal.valueOf(countsAndSums[2 * group + 1], scale), Objects.requireNonNullElse(boxed, BigDecimal.ZERO)));
             }
         }
         return sums.build();

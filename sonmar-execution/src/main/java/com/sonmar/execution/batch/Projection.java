@@ -1,5 +1,10 @@
 package com.sonmar.execution.batch;
 
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.numeric.Numerics;
+import com.sonmar.common.type.DataType;
+import java.math.BigDecimal;
+import java.util.Set;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.Vector;
@@ -27,6 +32,8 @@ public final class Projection {
 
     private static final long MAX_COMPUTED_ROW_BYTES = HeapLimit.COMPUTED_ROW.getBytes();
 
+    private static final Set<String> ARITHMETIC_OPERATORS = Set.of("+", "-", "*", "/");
+
     private final List<Evaluator> evaluators;
 
     /** Whether each column needs new arrays, as a constant or a NULL does too. */
@@ -49,8 +56,26 @@ public final class Projection {
                         && text.bytes().length > GrowthLimit.MAX_ROW_GROWTH_BYTES;
             default ->
                 expression.type().getRepresentation() == Representation.BYTES
-                        || expression.type().elementType() != null;
+                        || expression.type().elementType() != null
+                        || mayBeLongNumber(expression);
         };
+    }
+
+    /** Arithmetic on short numbers gives short numbers, but the sum of 1 and the short value 1e-16383 is long. */
+    private static boolean mayBeLongNumber(Expression expression) {
+        if (!expression.type().equals(DataType.NUMERIC)) {
+            return false;
+        }
+        boolean isShortForShortOperands = switch (expression) {
+            case Expression.Constant constant ->
+                !(constant.value().object() instanceof BigDecimal number)
+                        || Math.max(number.precision(), number.scale()) <= GrowthLimit.MAX_ROW_GROWTH_BYTES;
+            case Expression.Cast cast -> Numerics.isExact(cast.operand().type().kind());
+            case Expression.Call call -> ARITHMETIC_OPERATORS.contains(call.function());
+            case Expression.Case _, Expression.Coalesce _ -> true;
+            default -> false;
+        };
+        return !isShortForShortOperands || Expressions.getChildren(expression).stream().anyMatch(Projection::mayBeLongNumber);
     }
 
     /** Returns by how much computed values may exceed their rows before an operator divides those. It holds on every node. */

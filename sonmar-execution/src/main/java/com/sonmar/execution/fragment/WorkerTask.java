@@ -18,4 +18,9 @@ public sealed interface WorkerTask permits Fragment, ExchangeFragment {
                         stage -> stage instanceof Stage.Join join ? join.build().getSizeInBytes() : 0)
                 .sum();
     }
+
+    /** Returns about the heap of the decoded, folded and compiled expressions, or 0 if that is too little to reserve. */
+    default long estimateExpressionBytes() {
+        return ExpressionSizes.estimateBytes(stages(), output());
+    }
 }

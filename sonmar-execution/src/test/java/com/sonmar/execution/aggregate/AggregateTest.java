@@ -1,5 +1,8 @@
 package com.sonmar.execution.aggregate;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
 import static com.sonmar.execution.TestPlans.CONTEXT;
 import static com.sonmar.execution.TestPlans.createAggregate;
 import static com.sonmar.execution.TestPlans.createBigint;
@@ -157,6 +160,32 @@ class AggregateTest {
         }
 
         assertThat(table.getSizeInBytes()).isGreaterThan(6000L * groupCount);
+    }
+
+    /** Each value takes 7 kB. Computing a power of ten of that size allocates over 300 kB. */
+    @ParameterizedTest
+    @ValueSource(strings = {"sum", "max"})
+    void computesNoPowerOfTenForEachLongDecimal(String function) {
+        BigDecimal fraction = new BigDecimal("1e-16383");
+        BigDecimal longValue = fraction.add(BigDecimal.TEN);
+        int groupCount = 200;
+        Batch rows = toBatch(
+                List.of(DataType.BIGINT, DataType.NUMERIC),
+                LongStream.range(0, 2 * groupCount)
+                        .mapToObj(row -> List.<Object>of(row / 2, row % 2 == 0 ? longValue.add(fraction) : BigDecimal.TEN))
+                        .toList());
+        PartialAggregator aggregator = new PartialAggregator(
+                List.of(new Expression.ColumnReference(0, DataType.BIGINT)),
+                List.of(createAggregate(function, new Expression.ColumnReference(1, DataType.NUMERIC))),
+                CONTEXT);
+        GroupTable table = aggregator.createTable();
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        aggregator.addRows(table, rows);
+
+        assertThat(table.getResults().rowCount()).isEqualTo(groupCount);
+        assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / groupCount).isLessThan(200_000);
     }
 
     @Test

@@ -1,5 +1,9 @@
 package com.sonmar.functions.evaluate;
 
+import com.sonmar.common.memory.HeapLimit;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.AtomicLong;
+import java.lang.ref.WeakReference;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.DictionaryVector;
@@ -14,6 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Returns views of one repeated vector, so that a constant operand costs nothing per batch. */
 final class ConstantEvaluator implements Evaluator {
+    /** A vector of this many rows is about as large as the nodes of its expression. */
+    private static final int MAX_UNCOUNTED_ROW_COUNT = 32;
+    /** The evaluators that retain a larger vector. It is a ring, so each new one releases the vector of the oldest. */
+    private static final AtomicReferenceArray<WeakReference<ConstantEvaluator>> HOLDERS = new AtomicReferenceArray<>(
+            (int) Math.ceilDiv(HeapLimit.CONSTANT_VECTORS.getBytes(), (long) Long.BYTES * Batch.TARGET_ROW_COUNT));
+
+    private static final AtomicLong HOLDER_COUNT = new AtomicLong();
+
     private final Value value;
     private volatile @Nullable Vector repeated;
 
@@ -27,7 +39,7 @@ final class ConstantEvaluator implements Evaluator {
         if (current == null || current.size() < count) {
             current = VectorBuilder.repeat(
                     value, current == null ? count : Math.max(count, Math.min(2 * count, Batch.TARGET_ROW_COUNT)));
-            repeated = current;
+            retainVector(current);
         }
         return switch (current) {
             case LongVector vector -> new LongVector(vector.values(), vector.nulls(), count);
@@ -40,5 +52,16 @@ final class ConstantEvaluator implements Evaluator {
                 new LongVector(unscaled.values(), unscaled.nulls(), count).toWideNumeric(scale);
             case ObjectVector vector -> new ObjectVector(vector.values(), vector.nulls(), count);
         };
+    }
+
+    private void retainVector(Vector vector) {
+        repeated = vector;
+        if (vector.size() > MAX_UNCOUNTED_ROW_COUNT) {
+            WeakReference<ConstantEvaluator> oldest = HOLDERS.getAndSet(
+                    Math.floorMod(HOLDER_COUNT.getAndIncrement(), HOLDERS.length()), new WeakReference<>(this));
+            if (oldest != null && oldest.get() instanceof ConstantEvaluator holder) {
+                holder.repeated = null;
+            }
+        }
     }
 }

@@ -1,5 +1,6 @@
 package com.sonmar.functions.evaluate;
 
+import com.sonmar.common.concurrent.Futures;
 import com.google.common.collect.Sets;
 import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.Vector;
@@ -39,9 +40,14 @@ public final class ExpressionCompiler {
     private static final long MAX_ROW_ARGUMENT_BYTES =
             Math.max(2 * GrowthLimit.MAX_GROWTH_BYTES, HeapLimit.COMPUTED_ROW.getBytes() / 4);
 
+    /** One batch of an expression with a million nodes takes seconds. */
+    private static final int KERNELS_PER_INTERRUPT_CHECK = 256;
+
     private final EvaluationContext context;
     /** False below a {@link DictionaryEvaluator}, whose input has no dictionary that is worth using. */
     private final boolean usesDictionaries;
+
+    private int kernelCount;
 
     private ExpressionCompiler(EvaluationContext context, boolean usesDictionaries) {
         this.context = context;
@@ -211,7 +217,14 @@ public final class ExpressionCompiler {
     private Evaluator applyKernel(Kernel kernel, List<Expression> arguments) {
         Evaluator[] evaluators = arguments.stream().map(this::createEvaluator).toArray(Evaluator[]::new);
         boolean[] isFirstUse = findFirstUses(arguments);
+        boolean checksInterrupt = ++kernelCount % KERNELS_PER_INTERRUPT_CHECK == 0;
+        if (checksInterrupt) {
+            Futures.checkInterrupted();
+        }
         return (batch, rows, count) -> {
+            if (checksInterrupt) {
+                Futures.checkInterrupted();
+            }
             Vector[] values = new Vector[evaluators.length];
             long computedBytes = 0;
             for (int i = 0; i < values.length; i++) {

@@ -1,5 +1,6 @@
 package com.sonmar.functions.evaluate;
 
+import com.sonmar.common.concurrent.Futures;
 import com.google.common.collect.Sets;
 import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.ObjectVector;
@@ -30,6 +31,7 @@ public final class FoldingLimit {
     private static final int NODE_BYTES = 256;
 
     private static final int REPORT_STEP_BYTES = 1 << 20;
+    private static final int NODES_PER_INTERRUPT_CHECK = 4096;
 
     private final LongConsumer sizeListener;
     private @Nullable Set<ByteString> seenStrings;
@@ -48,7 +50,9 @@ public final class FoldingLimit {
 
     /** Counts a node of the input. Each use of a string is compiled and sent separately, so only its first use is free. */
     void addNode(Expression node) {
-        nodeCount++;
+        if (++nodeCount % NODES_PER_INTERRUPT_CHECK == 0) {
+            Futures.checkInterrupted();
+        }
         if (node instanceof Expression.Constant constant
                 && constant.value().object() instanceof ByteString string
                 && string.bytes().length >= MIN_COUNTED_BYTES) {

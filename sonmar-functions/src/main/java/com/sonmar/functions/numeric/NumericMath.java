@@ -1,5 +1,6 @@
 package com.sonmar.functions.numeric;
 
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import java.math.BigDecimal;
@@ -47,7 +48,9 @@ public final class NumericMath {
             return (exponent.signum() == 0 ? BigDecimal.ONE : BigDecimal.ZERO)
                     .setScale(Numerics.selectScale(0, isInteger ? base.scale() : 0));
         }
-        double estimate = approximateLogarithm(base.abs(), base.scale() + GUARD_DIGITS)
+        // The estimate needs only the leading digits of the logarithm, which are far behind the point for a base near 1.
+        int estimateScale = Math.min(base.scale(), GUARD_DIGITS + Math.max(0, -estimateLogarithmWeight(base.abs())));
+        double estimate = approximateLogarithm(base.abs(), estimateScale + GUARD_DIGITS)
                 .multiply(exponent)
                 .doubleValue();
         if (isInteger && exponent.toBigInteger().bitLength() < 30) {
@@ -107,6 +110,7 @@ public final class NumericMath {
         BigDecimal sum = BigDecimal.ONE;
         BigDecimal term = BigDecimal.ONE;
         for (int index = 1; term.signum() != 0; index++) {
+            Futures.checkInterrupted();
             term = term.multiply(reduced).divide(BigDecimal.valueOf(index), digits.getPrecision(), RoundingMode.DOWN);
             sum = sum.add(term);
         }
@@ -119,6 +123,7 @@ public final class NumericMath {
         BigDecimal reduced = number.round(digits);
         BigDecimal factor = BigDecimal.TWO;
         while (reduced.subtract(BigDecimal.ONE, digits).abs().compareTo(NEAR_ONE) > 0) {
+            Futures.checkInterrupted();
             reduced = reduced.sqrt(digits);
             factor = factor.multiply(BigDecimal.TWO);
         }
@@ -127,6 +132,7 @@ public final class NumericMath {
         BigDecimal square = power.multiply(power, digits);
         BigDecimal sum = BigDecimal.ZERO;
         for (int index = 1; power.signum() != 0; index += 2) {
+            Futures.checkInterrupted();
             sum = sum.add(power.divide(BigDecimal.valueOf(index), digits), digits);
             power = power.multiply(square).setScale(digits.getPrecision(), RoundingMode.DOWN);
         }

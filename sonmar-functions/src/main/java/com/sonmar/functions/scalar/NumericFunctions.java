@@ -1,5 +1,6 @@
 package com.sonmar.functions.scalar;
 
+import com.sonmar.common.type.LongDecimals;
 import static com.sonmar.common.type.DataType.INTEGER;
 import static com.sonmar.common.type.DataType.NUMERIC;
 
@@ -29,8 +30,8 @@ public final class NumericFunctions {
     private NumericFunctions() {}
 
     static void register(FunctionRegistry registry) {
-        defineSum(registry, "+", 1, BigDecimal::add);
-        defineSum(registry, "-", -1, BigDecimal::subtract);
+        defineSum(registry, "+", 1, LongDecimals::addValues);
+        defineSum(registry, "-", -1, (left, right) -> LongDecimals.addValues(left, right.negate()));
         defineBinary(
                 registry,
                 (left, right) ->
