@@ -1,10 +1,5 @@
 package com.sonmar.functions;
 
-import com.sonmar.functions.numeric.NumericMath;
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
-import java.math.BigDecimal;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,8 +24,12 @@ import com.sonmar.functions.expression.Expression.In;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.format.BinaryFormat;
 import com.sonmar.functions.format.TextFormat;
+import com.sonmar.functions.numeric.NumericMath;
 import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.functions.resolve.TypeCoercion;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -38,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -205,13 +205,17 @@ class ExpressionCompilerTest {
                 .toList();
         for (int index = 0; index < constantCount + 10; index++) {
             long number = index % constantCount;
-            assertThat(evaluators.get((int) number).evaluate(rows).getObject(Batch.TARGET_ROW_COUNT - 1)).isEqualTo(number);
+            assertThat(evaluators.get((int) number).evaluate(rows).getObject(Batch.TARGET_ROW_COUNT - 1))
+                    .isEqualTo(number);
         }
     }
 
     @Test
     void interruptEndsTheFoldingAndEvaluationOfALargeExpression() {
-        Expression sum = Stream.iterate(NUMBER, half -> createCall("+", half, half)).skip(13).findFirst().orElseThrow();
+        Expression sum = Stream.iterate(NUMBER, half -> createCall("+", half, half))
+                .skip(13)
+                .findFirst()
+                .orElseThrow();
         Evaluator evaluator = ExpressionCompiler.compile(sum, CONTEXT);
         assertCanceledByInterrupt(() -> ConstantFolder.fold(sum, CONTEXT));
         assertCanceledByInterrupt(() -> evaluator.evaluate(BATCH));
@@ -219,7 +223,8 @@ class ExpressionCompilerTest {
 
     @Test
     void interruptEndsALogarithmWithThousandsOfDigits() {
-        assertCanceledByInterrupt(() -> NumericMath.computeLogarithm(BigDecimal.ONE.add(new BigDecimal("1e-3000")), BigDecimal.TWO));
+        assertCanceledByInterrupt(
+                () -> NumericMath.computeLogarithm(BigDecimal.ONE.add(new BigDecimal("1e-3000")), BigDecimal.TWO));
     }
 
     /** A logarithm with all 16,383 decimals allocates gigabytes. */
@@ -230,7 +235,9 @@ class ExpressionCompilerTest {
         long startBytes = threads.getCurrentThreadAllocatedBytes();
         assertThat(NumericMath.computePower(number, number)).isEqualTo(BigDecimal.ONE.setScale(1000));
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(200 << 20);
-        assertThat(NumericMath.computePower(BigDecimal.ONE.add(number), new BigDecimal("1e16383")).doubleValue()).isEqualTo(Math.E);
+        assertThat(NumericMath.computePower(BigDecimal.ONE.add(number), new BigDecimal("1e16383"))
+                        .doubleValue())
+                .isEqualTo(Math.E);
     }
 
     private static void assertCanceledByInterrupt(Runnable action) {

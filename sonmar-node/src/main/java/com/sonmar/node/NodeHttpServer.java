@@ -1,9 +1,8 @@
 package com.sonmar.node;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.ByteStreams;
-import com.sun.net.httpserver.HttpContext;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.MemoryTree;
 import com.sonmar.common.memory.MemoryUse;
@@ -11,6 +10,7 @@ import com.sonmar.common.security.ClusterTls;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.metadata.Role;
 import com.sonmar.rpc.NodeAddress;
+import com.sun.net.httpserver.HttpContext;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -96,8 +96,11 @@ public final class NodeHttpServer implements AutoCloseable {
                                 tls.isPresent())
                         : Thread::startVirtualThread);
         HttpContext context = server.createContext("/", exchange -> routeRequest(exchange, role));
-        idleConnectionLimit = new IdleConnectionLimit(context, MemoryTree.PROCESS.getAccount(MemoryUse.IDLE_HTTP_CONNECTIONS),
-                (role == Role.OBJECT_STORE ? IDLE_S3_CONNECTION_BYTES : IDLE_CONNECTION_BYTES) + (tls.isPresent() ? TLS_CONNECTION_BYTES : 0));
+        idleConnectionLimit = new IdleConnectionLimit(
+                context,
+                MemoryTree.PROCESS.getAccount(MemoryUse.IDLE_HTTP_CONNECTIONS),
+                (role == Role.OBJECT_STORE ? IDLE_S3_CONNECTION_BYTES : IDLE_CONNECTION_BYTES)
+                        + (tls.isPresent() ? TLS_CONNECTION_BYTES : 0));
         context.getFilters().addAll(List.of(idleConnectionLimit, new OriginGuard(!(server instanceof HttpsServer))));
         server.start();
     }
@@ -171,7 +174,10 @@ public final class NodeHttpServer implements AutoCloseable {
         } else if (RequestMemoryExecutor.isOverflowRequest()) {
             discardBody(exchange);
             exchange.getResponseHeaders().set("Retry-After", "1");
-            sendError(exchange, HttpURLConnection.HTTP_UNAVAILABLE, SqlState.INSUFFICIENT_RESOURCES,
+            sendError(
+                    exchange,
+                    HttpURLConnection.HTTP_UNAVAILABLE,
+                    SqlState.INSUFFICIENT_RESOURCES,
                     "the gateway is overloaded: its open HTTP requests have filled their share of its heap; retry later");
         } else if (requiresCertificate(role)
                 && exchange instanceof HttpsExchange secured

@@ -1,7 +1,5 @@
 package com.sonmar.node;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import com.sonmar.common.error.SqlState;
@@ -31,9 +29,12 @@ final class OriginGuard extends Filter {
             chain.doFilter(exchange);
             return;
         }
-        NodeHttpServer.sendError(exchange, HttpURLConnection.HTTP_FORBIDDEN, SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-                        "the %s header \"%s\" names another web origin"
-                                .formatted(foreignHeader, headers.getFirst(foreignHeader)));
+        NodeHttpServer.sendError(
+                exchange,
+                HttpURLConnection.HTTP_FORBIDDEN,
+                SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                "the %s header \"%s\" names another web origin"
+                        .formatted(foreignHeader, headers.getFirst(foreignHeader)));
     }
 
     @Override

@@ -141,10 +141,12 @@ class LargeQueryTest {
     @Test
     void aggregatesLongNumbersThatAreComputedFromShortOnes() throws Exception {
         assertThat(startQuery(
-                "SELECT count(*) FROM (SELECT max(amount + 1) m FROM (SELECT id, id * 1e-16383 AS amount FROM items WHERE id < 9000) s GROUP BY id) g WHERE m > 1")
+                                "SELECT count(*) FROM (SELECT max(amount + 1) m FROM (SELECT id, id * 1e-16383 AS amount FROM items WHERE id < 9000) s GROUP BY id) g WHERE m > 1")
                         .get())
                 .containsExactly(toRow(8999));
-        assertThat(startQuery("SELECT (max(n * 1e-16383 + 1) > 1)::int FROM generate_series(1, 9000) n").get()).containsExactly(toRow(1));
+        assertThat(startQuery("SELECT (max(n * 1e-16383 + 1) > 1)::int FROM generate_series(1, 9000) n")
+                        .get())
+                .containsExactly(toRow(1));
     }
 
     /** Each level doubles the nodes of the inlined expression. */
@@ -155,7 +157,8 @@ class LargeQueryTest {
             for (int depth = 1; depth <= 15; depth++) {
                 query = "SELECT x + x AS x FROM (" + query + ") s";
                 if (depth == 10) {
-                    assertThat(client.queryValue("SELECT sum(x) FROM (" + query + ") s")).isEqualTo("6144");
+                    assertThat(client.queryValue("SELECT sum(x) FROM (" + query + ") s"))
+                            .isEqualTo("6144");
                 }
             }
             client.assertFails("53200", "SELECT sum(x) FROM (" + query + ") s");

@@ -1,25 +1,24 @@
 package com.sonmar.tiering;
 
-import com.sonmar.metadata.ClusterInfo;
-import com.sonmar.common.memory.MemoryTree;
-import com.sonmar.common.memory.CacheShares;
-import java.lang.ref.Reference;
-import org.awaitility.core.ConditionTimeoutException;
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.CacheShares;
+import com.sonmar.common.memory.MemoryTree;
 import com.sonmar.log.DataEntry;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.logoffload.SegmentRange;
 import com.sonmar.logoffload.SegmentRetention;
+import com.sonmar.metadata.ClusterInfo;
+import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -128,13 +128,17 @@ class OffloadStoreTest {
                 writer.writeEmptySegment(new SegmentRange(0, start, start + 1));
             }
             CacheShares caches = MemoryTree.PROCESS.getCaches();
-            await().atMost(Duration.ofMinutes(1)).ignoreException(ConditionTimeoutException.class).untilAsserted(() -> {
-                OffloadStore reader = new OffloadStore(fixture.store, cluster);
-                long initialBytes = caches.getSizeInBytes();
-                assertThat(reader.listRanges(0)).hasSize(segmentCount);
-                await().atMost(Duration.ofSeconds(5)).untilAsserted(() -> assertThat(caches.getSizeInBytes() - initialBytes).isGreaterThan(64L * segmentCount));
-                Reference.reachabilityFence(reader);
-            });
+            await().atMost(Duration.ofMinutes(1))
+                    .ignoreException(ConditionTimeoutException.class)
+                    .untilAsserted(() -> {
+                        OffloadStore reader = new OffloadStore(fixture.store, cluster);
+                        long initialBytes = caches.getSizeInBytes();
+                        assertThat(reader.listRanges(0)).hasSize(segmentCount);
+                        await().atMost(Duration.ofSeconds(5))
+                                .untilAsserted(() -> assertThat(caches.getSizeInBytes() - initialBytes)
+                                        .isGreaterThan(64L * segmentCount));
+                        Reference.reachabilityFence(reader);
+                    });
         }
     }
 

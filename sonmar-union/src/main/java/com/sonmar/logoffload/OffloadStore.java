@@ -1,9 +1,9 @@
 package com.sonmar.logoffload;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import static com.google.common.base.Verify.verify;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Lists;
@@ -80,8 +80,10 @@ public final class OffloadStore {
     private final Map<SegmentRange, String> backupIndexLocations = new ConcurrentHashMap<>();
 
     /** The last listing of each shard's segments, by start position. They grow for as long as a table's tiering is paused. */
-    private final Cache<Integer, NavigableMap<Long, SegmentRange>> listings = Caches.<Integer, NavigableMap<Long, SegmentRange>>create(
-            HeapLimit.OFFLOAD_LISTINGS.getBytes(), listing -> LISTED_SEGMENT_BYTES * listing.size()).synchronous();
+    private final Cache<Integer, NavigableMap<Long, SegmentRange>> listings =
+            Caches.<Integer, NavigableMap<Long, SegmentRange>>create(
+                            HeapLimit.OFFLOAD_LISTINGS.getBytes(), listing -> LISTED_SEGMENT_BYTES * listing.size())
+                    .synchronous();
 
     /** By location, the positions to which this process has reduced an object. */
     private final Map<String, RangeSet<Long>> retainedPositions = new ConcurrentHashMap<>();
@@ -265,7 +267,8 @@ public final class OffloadStore {
     /** Reads within one segment. It throws SQLSTATE 72000 if the requested entries are not stored. */
     public ReadResult readEntries(ReadRequest request) {
         SegmentRange range = findSegment(
-                        listings.asMap().getOrDefault(request.shard(), Collections.emptyNavigableMap()), request.fromPosition())
+                        listings.asMap().getOrDefault(request.shard(), Collections.emptyNavigableMap()),
+                        request.fromPosition())
                 .or(() -> findSegment(listSegments(request.shard()), request.fromPosition()))
                 .orElseThrow(() -> createExpiredError(request, "no offloaded segment covers it"));
         try {

@@ -15,7 +15,8 @@ class LongDecimalsTest {
     void precisionChangesAtEachPowerOfTen() {
         for (int exponent = 1; exponent < 2000; exponent++) {
             BigInteger power = BigInteger.TEN.pow(exponent);
-            assertThat(LongDecimals.getPrecision(new BigDecimal(power.negate(), 7))).isEqualTo(exponent + 1);
+            assertThat(LongDecimals.getPrecision(new BigDecimal(power.negate(), 7)))
+                    .isEqualTo(exponent + 1);
             assertThat(LongDecimals.getPrecision(new BigDecimal(power.subtract(BigInteger.ONE))))
                     .isEqualTo(exponent);
         }

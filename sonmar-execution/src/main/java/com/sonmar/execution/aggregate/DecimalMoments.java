@@ -1,11 +1,11 @@
 package com.sonmar.execution.aggregate;
 
-import com.sonmar.common.type.LongDecimals;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.type.LongDecimals;
 import com.sonmar.functions.numeric.Numerics;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -125,6 +125,7 @@ final class DecimalMoments implements GroupState {
     private void addState(ByteBuffer input, int sign) {
         count += sign * input.getLong();
         sum = LongDecimals.addValues(sum, BoxedValues.readDecimal(input).multiply(BigDecimal.valueOf(sign)));
-        squareSum = LongDecimals.addValues(squareSum, BoxedValues.readDecimal(input).multiply(BigDecimal.valueOf(sign)));
+        squareSum =
+                LongDecimals.addValues(squareSum, BoxedValues.readDecimal(input).multiply(BigDecimal.valueOf(sign)));
     }
 }

@@ -1,6 +1,5 @@
 package com.sonmar.execution.aggregate;
 
-import com.sonmar.common.type.LongDecimals;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
@@ -11,6 +10,7 @@ import com.sonmar.common.batch.UnboxedDecimals;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.LongDecimals;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -268,7 +268,9 @@ final class DecimalSumAccumulator implements Accumulator {
             } else if (countsAndSums[2 * group] == 0 && countsAndSums[2 * group + 1] == 0) {
                 sums.appendObject(boxed);
             } else {
-                sums.appendObject(LongDecimals.addValues(BigDecimal.valueOf(countsAndSums[2 * group + 1], scale), Objects.requireNonNullElse(boxed, BigDecimal.ZERO)));
+                sums.appendObject(LongDecimals.addValues(
+                        BigDecimal.valueOf(countsAndSums[2 * group + 1], scale),
+                        Objects.requireNonNullElse(boxed, BigDecimal.ZERO)));
             }
         }
         return sums.build();

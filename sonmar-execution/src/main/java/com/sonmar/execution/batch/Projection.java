@@ -1,10 +1,5 @@
 package com.sonmar.execution.batch;
 
-import com.sonmar.functions.expression.Expressions;
-import com.sonmar.functions.numeric.Numerics;
-import com.sonmar.common.type.DataType;
-import java.math.BigDecimal;
-import java.util.Set;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.Vector;
@@ -13,14 +8,19 @@ import com.sonmar.common.batch.WideValues;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.functions.evaluate.Evaluator;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.numeric.Numerics;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Compiled expressions that turn a batch into a batch. Thread-safe. */
@@ -75,7 +75,8 @@ public final class Projection {
             case Expression.Case _, Expression.Coalesce _ -> true;
             default -> false;
         };
-        return !isShortForShortOperands || Expressions.getChildren(expression).stream().anyMatch(Projection::mayBeLongNumber);
+        return !isShortForShortOperands
+                || Expressions.getChildren(expression).stream().anyMatch(Projection::mayBeLongNumber);
     }
 
     /** Returns by how much computed values may exceed their rows before an operator divides those. It holds on every node. */

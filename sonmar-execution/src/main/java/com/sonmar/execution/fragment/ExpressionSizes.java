@@ -33,7 +33,8 @@ final class ExpressionSizes {
             case FragmentOutput.PartitionTopN topN -> topN.expressions();
             case PartialAggregate aggregate -> aggregate.listExpressions();
             case FragmentOutput.MergedStates merged -> merged.aggregation().listExpressions();
-            case FragmentOutput.WeightedAggregate weighted -> weighted.aggregation().listExpressions();
+            case FragmentOutput.WeightedAggregate weighted ->
+                weighted.aggregation().listExpressions();
             // These are the aggregations of views, whose own pool counts their plans.
             case FragmentOutput.SlicedAggregates _ -> List.of();
         };
@@ -43,7 +44,8 @@ final class ExpressionSizes {
     private static long countNodes(List<Expression> expressions) {
         long nodeCount = 0;
         for (Expression expression : expressions) {
-            nodeCount += expression instanceof Expression.In in && in.candidates().stream().allMatch(Expression.Constant.class::isInstance)
+            nodeCount += expression instanceof Expression.In in
+                            && in.candidates().stream().allMatch(Expression.Constant.class::isInstance)
                     ? 1 + countNodes(List.of(in.operand()))
                     : 1 + countNodes(Expressions.getChildren(expression));
         }

@@ -1,8 +1,5 @@
 package com.sonmar.execution.aggregate;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
 import static com.sonmar.execution.TestPlans.CONTEXT;
 import static com.sonmar.execution.TestPlans.createAggregate;
 import static com.sonmar.execution.TestPlans.createBigint;
@@ -25,6 +22,8 @@ import com.sonmar.common.type.Interval;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expression;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -34,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AggregateTest {
     private static final DataType MONEY = DataType.ofNumeric(12, 2);
@@ -172,7 +172,8 @@ class AggregateTest {
         Batch rows = toBatch(
                 List.of(DataType.BIGINT, DataType.NUMERIC),
                 LongStream.range(0, 2 * groupCount)
-                        .mapToObj(row -> List.<Object>of(row / 2, row % 2 == 0 ? longValue.add(fraction) : BigDecimal.TEN))
+                        .mapToObj(row ->
+                                List.<Object>of(row / 2, row % 2 == 0 ? longValue.add(fraction) : BigDecimal.TEN))
                         .toList());
         PartialAggregator aggregator = new PartialAggregator(
                 List.of(new Expression.ColumnReference(0, DataType.BIGINT)),
@@ -185,7 +186,8 @@ class AggregateTest {
         aggregator.addRows(table, rows);
 
         assertThat(table.getResults().rowCount()).isEqualTo(groupCount);
-        assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / groupCount).isLessThan(200_000);
+        assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / groupCount)
+                .isLessThan(200_000);
     }
 
     @Test

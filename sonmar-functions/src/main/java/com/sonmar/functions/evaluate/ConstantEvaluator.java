@@ -1,9 +1,5 @@
 package com.sonmar.functions.evaluate;
 
-import com.sonmar.common.memory.HeapLimit;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.concurrent.atomic.AtomicLong;
-import java.lang.ref.WeakReference;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.DictionaryVector;
@@ -13,7 +9,11 @@ import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.ObjectVector.Decimals;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.type.Value;
+import java.lang.ref.WeakReference;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** Returns views of one repeated vector, so that a constant operand costs nothing per batch. */

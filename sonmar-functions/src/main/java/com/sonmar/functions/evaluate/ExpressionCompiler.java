@@ -1,11 +1,11 @@
 package com.sonmar.functions.evaluate;
 
-import com.sonmar.common.concurrent.Futures;
 import com.google.common.collect.Sets;
 import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorTooLargeException;
 import com.sonmar.common.collect.Transforms;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.type.DataType;

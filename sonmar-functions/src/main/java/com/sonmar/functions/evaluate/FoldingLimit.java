@@ -1,9 +1,9 @@
 package com.sonmar.functions.evaluate;
 
-import com.sonmar.common.concurrent.Futures;
 import com.google.common.collect.Sets;
 import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.ObjectVector;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.type.ByteString;

@@ -48,7 +48,8 @@ public final class NumericMath {
             return (exponent.signum() == 0 ? BigDecimal.ONE : BigDecimal.ZERO)
                     .setScale(Numerics.selectScale(0, isInteger ? base.scale() : 0));
         }
-        // The estimate needs only the leading digits of the logarithm, which are far behind the point for a base near 1.
+        // The estimate needs only the leading digits of the logarithm, which are far behind the point for a base near
+        // 1.
         int estimateScale = Math.min(base.scale(), GUARD_DIGITS + Math.max(0, -estimateLogarithmWeight(base.abs())));
         double estimate = approximateLogarithm(base.abs(), estimateScale + GUARD_DIGITS)
                 .multiply(exponent)

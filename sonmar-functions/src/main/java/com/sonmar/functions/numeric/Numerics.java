@@ -1,9 +1,9 @@
 package com.sonmar.functions.numeric;
 
-import com.sonmar.common.type.LongDecimals;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.LongDecimals;
 import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
@@ -139,7 +139,8 @@ public final class Numerics {
     /** Returns {@code number} with a scale that is not negative, if PostgreSQL's format holds it. */
     public static BigDecimal normalize(BigDecimal number) {
         if (number.scale() > MAX_SCALE
-                || (number.signum() != 0 && (long) LongDecimals.getPrecision(number) - number.scale() > MAX_INTEGER_DIGITS)) {
+                || (number.signum() != 0
+                        && (long) LongDecimals.getPrecision(number) - number.scale() > MAX_INTEGER_DIGITS)) {
             throw createOverflowError(DataType.NUMERIC);
         }
         return number.scale() < 0 ? number.setScale(0) : number;
@@ -222,11 +223,14 @@ public final class Numerics {
 
     /** Returns the base-10,000 exponent of the leading digit group. */
     static int getWeight(BigDecimal number) {
-        return number.signum() == 0 ? 0 : Math.floorDiv(LongDecimals.getPrecision(number) - number.scale() - 1, GROUP_DIGITS);
+        return number.signum() == 0
+                ? 0
+                : Math.floorDiv(LongDecimals.getPrecision(number) - number.scale() - 1, GROUP_DIGITS);
     }
 
     private static int getLeadingGroup(BigDecimal number) {
         BigDecimal shifted = number.abs().scaleByPowerOfTen(-getWeight(number) * GROUP_DIGITS);
-        return LongDecimals.divideValues(shifted, BigDecimal.ONE, 0, RoundingMode.DOWN).intValue();
+        return LongDecimals.divideValues(shifted, BigDecimal.ONE, 0, RoundingMode.DOWN)
+                .intValue();
     }
 }

@@ -1,11 +1,11 @@
 package com.sonmar.functions.scalar;
 
-import com.sonmar.common.type.LongDecimals;
 import static com.sonmar.common.type.DataType.INTEGER;
 import static com.sonmar.common.type.DataType.NUMERIC;
 
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.LongDecimals;
 import com.sonmar.common.type.Representation;
 import com.sonmar.functions.numeric.NumericMath;
 import com.sonmar.functions.numeric.Numerics;

@@ -1,9 +1,7 @@
 package com.sonmar.gateway.http;
 
-import com.sonmar.node.NodeHttpServer;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.io.ByteStreams;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.execution.memory.MemoryBudget;
@@ -13,6 +11,7 @@ import com.sonmar.gateway.audit.AuditLog;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.gateway.session.StatementMetrics;
+import com.sonmar.node.NodeHttpServer;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;

@@ -99,7 +99,8 @@ final class Savepoints {
 
     /** A value is counted by the first savepoint that refers to its string. */
     @SuppressWarnings("ReferenceEquality")
-    private static long estimateBytes(Map<SessionVariable, String> values, Map<SessionVariable, String> previousValues) {
+    private static long estimateBytes(
+            Map<SessionVariable, String> values, Map<SessionVariable, String> previousValues) {
         long sizeInBytes = (long) VARIABLE_BYTES * values.size();
         for (Map.Entry<SessionVariable, String> entry : values.entrySet()) {
             if (entry.getValue() != previousValues.get(entry.getKey())) {

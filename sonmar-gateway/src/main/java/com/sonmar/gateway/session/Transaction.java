@@ -1,6 +1,5 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.gateway.session.Savepoints.Savepoint;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.AfterCommit;
 import com.sonmar.common.error.SonmarException;
@@ -13,6 +12,7 @@ import com.sonmar.execution.plan.Plans;
 import com.sonmar.gateway.audit.AuditEvent;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.gateway.schema.SchemaChange;
+import com.sonmar.gateway.session.Savepoints.Savepoint;
 import com.sonmar.ingest.CommitOutcome;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;

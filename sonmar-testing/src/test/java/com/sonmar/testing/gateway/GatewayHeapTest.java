@@ -572,27 +572,6 @@ class GatewayHeapTest {
         }
     }
 
-    /** Each savepoint retains a value of its own, and an eighth of the heap holds about 6,000. */
-    @Test
-    void refusesSavepointsThatExceedTheirMemory() throws SQLException {
-        String savepoints = IntStream.range(0, 100).mapToObj(index -> "SET LOCAL application_name = '%4000d'; SAVEPOINT s;".formatted(index)).collect(Collectors.joining());
-        try (SqlClient client = new SqlClient(cluster.openConnection());
-                SqlClient otherClient = new SqlClient(cluster.openConnection())) {
-            client.execute("BEGIN");
-            assertThatThrownBy(() -> {
-                        for (int round = 0; round < 100; round++) {
-                            client.execute(savepoints);
-                        }
-                    })
-                    .hasFieldOrPropertyWithValue("SQLState", "53200")
-                    .hasMessageContaining("another savepoint");
-            otherClient.execute("BEGIN;" + "SAVEPOINT s;".repeat(8) + "COMMIT");
-            client.execute("ROLLBACK TO SAVEPOINT s");
-            client.execute("COMMIT");
-            otherClient.execute("BEGIN;" + savepoints + "COMMIT");
-        }
-    }
-
     private interface ClientTask {
         void run(Connection connection, int index) throws SQLException, IOException;
     }

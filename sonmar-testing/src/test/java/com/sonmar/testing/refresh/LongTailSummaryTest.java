@@ -1,19 +1,19 @@
 package com.sonmar.testing.refresh;
 
-import org.junit.jupiter.api.AfterEach;
-import java.sql.SQLException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.metadata.Role;
 import com.sonmar.testing.TestCluster;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** New views over a tail whose changes exceed the workers' limit, so that only their late rows remain. */
 class LongTailSummaryTest {
@@ -25,14 +25,14 @@ class LongTailSummaryTest {
     private int nextStore;
 
     private final TestCluster cluster = TestCluster.start(options -> options.setNodeCount(Role.GATEWAY, 2)
-                        .setNodeCount(Role.WORKER, 2)
-                        .addJvmOption(Role.WORKER, "-XX:MaxDirectMemorySize=512m")
-                        .putSetting("cache.replica-count", "1")
-                        .putSetting("memory.off-heap-fraction", "0.04")
-                        .putSetting("log.shards", "4")
-                        .putSetting("tiering.interval", "1h")
-                        .putSetting("summary.min-rows", "1000")
-                        .putSetting("summary.max-cell-fraction", "0.95"));
+            .setNodeCount(Role.WORKER, 2)
+            .addJvmOption(Role.WORKER, "-XX:MaxDirectMemorySize=512m")
+            .putSetting("cache.replica-count", "1")
+            .putSetting("memory.off-heap-fraction", "0.04")
+            .putSetting("log.shards", "4")
+            .putSetting("tiering.interval", "1h")
+            .putSetting("summary.min-rows", "1000")
+            .putSetting("summary.max-cell-fraction", "0.95"));
 
     @AfterEach
     void stopCluster() {
@@ -48,7 +48,9 @@ class LongTailSummaryTest {
 
     /** Changes are trimmed in the background, so this starts new views until one scans. */
     @Test
-    @ExpectedToFail(value = "a keyed table has no cube to replace the trimmed changes", withExceptions = TailScanException.class)
+    @ExpectedToFail(
+            value = "a keyed table has no cube to replace the trimmed changes",
+            withExceptions = TailScanException.class)
     void viewsOfAKeyedTableStartWithoutScanningTheTail() throws SQLException {
         try (RefreshChecker checker = new RefreshChecker(cluster, "UTC")) {
             cluster.execute(
@@ -58,13 +60,17 @@ class LongTailSummaryTest {
                     "CREATE MATERIALIZED VIEW totals AS SELECT date_trunc('minute', t) AS minute, store, count(*), sum(amount) FROM events GROUP BY 1, 2");
             waitForSummaryStart(checker, Long.MAX_VALUE);
             writeTail(checker);
-            await().during(TIMEOUT).atMost(TIMEOUT.multipliedBy(2)).pollInterval(Duration.ofSeconds(1)).pollInSameThread().until(() -> {
-                String plan = checker.explainRefresh(writePanel(nextStore++));
-                if (plan.contains("Cache: not used")) {
-                    throw new TailScanException(plan);
-                }
-                return true;
-            });
+            await().during(TIMEOUT)
+                    .atMost(TIMEOUT.multipliedBy(2))
+                    .pollInterval(Duration.ofSeconds(1))
+                    .pollInSameThread()
+                    .until(() -> {
+                        String plan = checker.explainRefresh(writePanel(nextStore++));
+                        if (plan.contains("Cache: not used")) {
+                            throw new TailScanException(plan);
+                        }
+                        return true;
+                    });
         }
     }
 

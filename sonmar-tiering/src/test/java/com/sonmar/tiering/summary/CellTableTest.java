@@ -28,7 +28,13 @@ class CellTableTest {
         int cellCount = Math.toIntExact(6 * maxCellCount);
         Column amount = new Column(2, "amount", DataType.NUMERIC, true);
         TableDefinition table = new TableDefinition(
-                1, "sales", List.of(new Column(1, "t", DataType.TIMESTAMPTZ, false), amount), List.of(), 1, List.of(), 0);
+                1,
+                "sales",
+                List.of(new Column(1, "t", DataType.TIMESTAMPTZ, false), amount),
+                List.of(),
+                1,
+                List.of(),
+                0);
         SummaryDefinition definition = new SummaryDefinition(
                 List.of(), List.of(new SummaryDefinition.Measure("max", SummaryDefinition.Field.of(amount), null)));
         List<Integer> flushedCounts = new ArrayList<>();
