@@ -59,6 +59,8 @@ public final class NodeHttpServer implements AutoCloseable {
         // by default all idle connections after the 200th are closed, which fails a client's next request.
         System.setProperty("sun.net.httpserver.nodelay", "true");
         System.setProperty("sun.net.httpserver.maxIdleConnections", "16384");
+        // The default of 380 KiB is far more than a request counts in the memory budget.
+        System.setProperty("sun.net.httpserver.maxReqHeaderSize", "32768");
     }
 
     private final HttpServer server;

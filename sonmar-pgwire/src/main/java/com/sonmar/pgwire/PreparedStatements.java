@@ -53,7 +53,7 @@ public final class PreparedStatements {
                 replaceReservation(name, PortalMemory.reserveImmediately(estimateBytes(statement)));
             }
         } else {
-            replaceReservation(name, reserveNamedStatement(statement));
+            replaceReservation(name, reserveNamedStatement(name, statement));
         }
         statements.put(name, statement);
     }
@@ -106,9 +106,10 @@ public final class PreparedStatements {
         List.copyOf(statements.keySet()).forEach(this::removeStatement);
     }
 
-    private static MemoryReservation reserveNamedStatement(Prepared statement) {
+    private static MemoryReservation reserveNamedStatement(String name, Prepared statement) {
         if (NAMED_TEXTS.tryReserveText(statement.sql()) instanceof MemoryReservation text) {
-            if (NAMED_ACCOUNT.tryReserveBytes(estimateDescriptionBytes(statement))
+            if (NAMED_ACCOUNT.tryReserveBytes(
+                            estimateDescriptionBytes(statement) + PortalMemory.estimateTextBytes(name))
                     instanceof MemoryReservation description) {
                 return () -> {
                     description.close();

@@ -154,7 +154,7 @@ final class QueryHandler implements AutoCloseable {
         if (portals.containsKey(portalName)) {
             throw SqlState.DUPLICATE_CURSOR.toException("portal \"%s\" already exists", portalName);
         }
-        long byteCount = PortalMemory.estimateBytes(parameters);
+        long byteCount = PortalMemory.estimateBytes(parameters) + PortalMemory.estimateTextBytes(portalName);
         if (statements.shareReservation(statementName) instanceof MemoryReservation reservation) {
             bindMemory.addReservation(reservation);
         } else if (!portalName.isEmpty()) {

@@ -34,6 +34,8 @@ public enum MemoryUse {
     /** The buffers of the HTTP connections that wait for their next request. */
     IDLE_HTTP_CONNECTIONS("idle HTTP connections", 0.125, Duration.ZERO),
     SAVEPOINTS("savepoints", 0.125, Duration.ZERO),
+    /** The buffers and builders that the reader of a COPY or an upload has before its first row. */
+    LOAD_READERS("open loads", 0.25, Duration.ofMinutes(2)),
     /** The bodies that uploads keep in order to decode them again after DDL. */
     UPLOAD_BODIES("upload bodies", 0.0625, Duration.ZERO),
     // These grow while they run, so their pools apply the limits and the timeouts of the node's settings.

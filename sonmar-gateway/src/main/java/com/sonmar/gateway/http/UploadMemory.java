@@ -8,7 +8,7 @@ import com.sonmar.common.memory.MemoryUse;
 
 /** What one upload holds besides its rows, which the pool of writes counts. */
 final class UploadMemory implements MemoryReservation {
-    /** The buffers of the decompressor and of the format's reader, and the transaction. */
+    /** The buffers of the decompressor and of the body, and the transaction. */
     private static final int READER_BYTES = 96 << 10;
 
     /** {@link #READER_BYTES} covers a body of this size. */

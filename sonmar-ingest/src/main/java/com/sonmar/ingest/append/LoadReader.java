@@ -3,6 +3,12 @@ package com.sonmar.ingest.append;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.MemoryAccount;
+import com.sonmar.common.memory.MemoryReservation;
+import com.sonmar.common.memory.MemoryTree;
+import com.sonmar.common.memory.MemoryUse;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.type.Representation;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.format.InputFormat;
 import com.sonmar.ingest.format.InputRows;
@@ -15,6 +21,13 @@ import java.util.function.Consumer;
 public final class LoadReader {
     /** Input that yields no rows, such as empty lines, must not count towards the request's size without a bound. */
     private static final long MAX_BATCH_BYTES = 4 << 20;
+
+    private static final MemoryAccount READERS = MemoryTree.PROCESS.getAccount(MemoryUse.LOAD_READERS);
+    private static final long READER_BYTES = 64 << 10;
+    /** A column's name, and its empty builder. */
+    private static final long COLUMN_BYTES = 384;
+    /** The builder of a string column has a dictionary. */
+    private static final long STRING_COLUMN_BYTES = 1024;
 
     private final WriteCommand.Load load;
     private final String timeZone;
@@ -34,6 +47,17 @@ public final class LoadReader {
 
     /** Passes the rows to {@code output}, and returns their count. */
     public long produceRows(Consumer<InputRows> output) {
+        long byteCount = READER_BYTES;
+        for (Column column : load.table().columns()) {
+            byteCount += column.type().getRepresentation() == Representation.BYTES ? STRING_COLUMN_BYTES : COLUMN_BYTES;
+        }
+        // In the pool of writes, loads whose clients are idle would block all other writes.
+        try (MemoryReservation _ = READERS.reserveBytes(byteCount)) {
+            return readRows(output);
+        }
+    }
+
+    private long readRows(Consumer<InputRows> output) {
         // The number of SQL connections bounds the queue of COPY statements, whose clients rarely retry.
         permit.acquireCore(load.table().id(), !(load.format() instanceof InputFormat.Copy));
         RowValidator validator = new RowValidator(load.table());

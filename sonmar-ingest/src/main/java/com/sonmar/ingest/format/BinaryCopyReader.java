@@ -87,11 +87,13 @@ final class BinaryCopyReader implements RowReader {
 
     /** Returns false if the input ends before {@code byteCount} unread bytes are buffered. */
     private boolean fillBuffer(int byteCount) throws IOException {
-        if (buffer.remaining() < byteCount) {
-            buffer = byteCount > buffer.capacity()
-                    ? ByteBuffer.allocate(2 * byteCount).put(buffer)
+        // The buffer grows only with the input, for which memory is reserved as it arrives.
+        for (boolean hasInput = true; hasInput && buffer.remaining() < byteCount; ) {
+            buffer = buffer.remaining() == buffer.capacity()
+                    ? ByteBuffer.allocate(2 * buffer.capacity()).put(buffer)
                     : buffer.compact();
             int readCount = input.readNBytes(buffer.array(), buffer.position(), buffer.remaining());
+            hasInput = readCount == buffer.remaining();
             buffer.position(buffer.position() + readCount).flip();
         }
         return buffer.remaining() >= byteCount;

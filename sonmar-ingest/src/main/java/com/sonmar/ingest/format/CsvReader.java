@@ -1,5 +1,6 @@
 package com.sonmar.ingest.format;
 
+import com.google.common.base.Splitter;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.TypeKind;
@@ -8,7 +9,6 @@ import com.sonmar.functions.numeric.Numerics;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -89,7 +89,7 @@ final class CsvReader implements RowReader {
                 return bestSeparator;
             }
             if (!line.isBlank()) {
-                titleLines.add(line);
+                titleLines.add(RowAssembler.quote(line));
             }
             tokenizer.skipLine();
         }
@@ -98,12 +98,15 @@ final class CsvReader implements RowReader {
         }
         throw SqlState.BAD_COPY_FILE_FORMAT.toException(
                 "the CSV input has no header row that names columns of %s, separated by a comma, semicolon, tab or |; its first line is %s",
-                assembler.describeTable(), RowAssembler.quote(titleLines.getFirst()));
+                assembler.describeTable(), titleLines.getFirst());
     }
 
     /** Returns the field of each cell of {@code line} that names one. */
     private IntStream findFields(String line, int delimiter) {
-        return Arrays.stream(line.replace("\"", "").split(Pattern.quote(Character.toString(delimiter))))
+        return Splitter.on((char) delimiter)
+                .splitToStream(line)
+                .limit(DelimitedTokenizer.MAX_FIELD_COUNT)
+                .map(cell -> cell.replace("\"", ""))
                 .mapToInt(assembler::findField)
                 .filter(field -> field != RowAssembler.UNKNOWN_FIELD);
     }

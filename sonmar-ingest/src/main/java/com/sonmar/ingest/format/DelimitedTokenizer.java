@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DelimitedTokenizer {
     private static final int INITIAL_BUFFER_BYTES = 64 * 1024;
-    private static final int MAX_FIELD_COUNT = 32_768;
+    static final int MAX_FIELD_COUNT = 32_768;
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
     /** Returned by a scan that reached the end of the buffer before the end of the input. */
     private static final int NEEDS_INPUT = -1;

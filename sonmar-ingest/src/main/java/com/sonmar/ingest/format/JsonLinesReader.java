@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +38,8 @@ final class JsonLinesReader implements RowReader {
     /** The parts of the parser's messages that name its options. */
     private static final Pattern OPTION_HINT = Pattern.compile(
             "[:,] enable `.*| \\(not recognized as one since .*| \\(or 'NaN'[^)]*\\)|Source: REDACTED \\([^)]*\\); ");
+
+    private static final int MAX_SPARE_BYTES = 256 << 10;
 
     private JsonParser parser;
     private final boolean ignoresUnknownFields;
@@ -169,18 +170,20 @@ final class JsonLinesReader implements RowReader {
 
     /** Converts the rest of a JSON array to PostgreSQL's syntax. */
     private String readArrayLiteral(int field, DataType elementType) throws IOException {
-        StringJoiner literal = new StringJoiner(",", "{", "}");
+        StringBuilder literal = new StringBuilder("{");
         for (JsonToken token = parser.nextToken(); token != JsonToken.END_ARRAY; token = parser.nextToken()) {
             checkFinite(field, token);
             String text = parser.getText();
+            checkLength(field, literal.length());
+            literal.append(literal.length() > 1 ? "," : "");
             if (token == JsonToken.VALUE_NULL) {
-                literal.add("NULL");
+                literal.append("NULL");
             } else if (Numerics.isInteger(elementType.kind()) && token == JsonToken.VALUE_NUMBER_FLOAT) {
-                literal.add(text.substring(0, removeZeroFraction(encodeToken(field))));
+                literal.append(text.substring(0, removeZeroFraction(encodeToken(field))));
             } else if (isAccepted(elementType.kind(), token)
                     && (!DATE_KINDS.contains(elementType.kind())
                             || ISO_DATE.matcher(text).lookingAt())) {
-                literal.add('"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"');
+                literal.append('"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"');
             } else {
                 throw assembler.toValueError(
                         SqlState.INVALID_TEXT_REPRESENTATION,
@@ -189,7 +192,7 @@ final class JsonLinesReader implements RowReader {
                         "this JSON " + describeToken(token) + " is not a valid element of type " + elementType);
             }
         }
-        return literal.toString();
+        return literal.append('}').toString();
     }
 
     /** A bare NaN may mean a missing value, as it does from pandas, or the floating-point value. */
@@ -237,7 +240,7 @@ final class JsonLinesReader implements RowReader {
         int offset = parser.getTextOffset();
         int length = parser.getTextLength();
         if (length > valueBytes.length) {
-            valueBytes = new byte[2 * length];
+            valueBytes = new byte[length + Math.min(length, MAX_SPARE_BYTES)];
         }
         int combinedBits = 0;
         for (int index = 0; index < length; index++) {
@@ -270,14 +273,18 @@ final class JsonLinesReader implements RowReader {
                 } else {
                     generator.copyCurrentEvent(parser);
                 }
-                if (document.size() > InputRows.MAX_ROW_BYTES) {
-                    throw assembler.toRowError(
-                            SqlState.PROGRAM_LIMIT_EXCEEDED,
-                            "column " + RowAssembler.quote(assembler.getFieldName(field)) + " is longer than "
-                                    + InputRows.MAX_ROW_BYTES + " bytes");
-                }
+                checkLength(field, document.size());
             } while (!generator.getOutputContext().inRoot() && parser.nextToken() != null);
         }
         return document.toByteArray();
+    }
+
+    private void checkLength(int field, int length) {
+        if (length > InputRows.MAX_ROW_BYTES) {
+            throw assembler.toRowError(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "column " + RowAssembler.quote(assembler.getFieldName(field)) + " is longer than "
+                            + InputRows.MAX_ROW_BYTES + " bytes");
+        }
     }
 }

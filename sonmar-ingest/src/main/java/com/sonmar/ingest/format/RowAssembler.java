@@ -114,6 +114,10 @@ final class RowAssembler {
         return maxRowCount;
     }
 
+    long getRowNumber() {
+        return rowNumber;
+    }
+
     DataType getType(int column) {
         return types[column];
     }

@@ -25,12 +25,13 @@ public interface RowReader extends AutoCloseable {
             InputFormat format, InputStream input, TableDefinition table, String timeZone, LongConsumer reserveMemory)
             throws IOException {
         RowAssembler assembler = new RowAssembler(table, timeZone, reserveMemory);
+        InputStream rows = new RowSizeInput(input, assembler::getRowNumber, reserveMemory);
         return switch (format) {
-            case InputFormat.JsonLines _ -> new JsonLinesReader(input, assembler);
-            case InputFormat.Csv _ -> new CsvReader(input, assembler);
+            case InputFormat.JsonLines _ -> new JsonLinesReader(rows, assembler);
+            case InputFormat.Csv _ -> new CsvReader(rows, assembler);
             case InputFormat.Copy copy
-            when copy.options().isBinary() -> new BinaryCopyReader(input, copy.columns(), assembler);
-            case InputFormat.Copy copy -> new CopyReader(input, copy, assembler);
+            when copy.options().isBinary() -> new BinaryCopyReader(rows, copy.columns(), assembler);
+            case InputFormat.Copy copy -> new CopyReader(rows, copy, assembler);
             case InputFormat.ArrowStream _ ->
                 new ArrowRowReader(input, assembler, SqlTimeZone.of(timeZone), reserveMemory);
         };

@@ -1,11 +1,18 @@
 package com.sonmar.testing.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.sonmar.metadata.Role;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -48,5 +55,48 @@ class SessionHeapTest {
             client.execute("COMMIT");
             otherClient.execute("BEGIN;" + savepoints + "COMMIT");
         }
+    }
+
+    /** An eighth of the heap holds about 900 of these names. */
+    @Test
+    void countsTheNamesOfPreparedStatements() throws IOException {
+        try (WireClient client = openSession()) {
+            for (int index = 0; index < 1000; index++) {
+                client.sendBytes(WireClient.createMessage('P', index + "x".repeat(60_000), "SELECT 1", (short) 0));
+            }
+            client.sendBytes(WireClient.createMessage('S'));
+            assertThat(client.readUntil('E')).asString(StandardCharsets.UTF_8).contains("C53200");
+        }
+    }
+
+    /** A quarter of the heap holds the readers of about 60 of these loads. */
+    @Test
+    void furtherLoadsWaitForTheReadersOfOpenOnes() throws IOException, SQLException {
+        cluster.execute(IntStream.range(0, 1500)
+                .mapToObj("c%d text"::formatted)
+                .collect(Collectors.joining(", ", "CREATE TABLE wide (", ")")));
+        List<WireClient> clients = new ArrayList<>();
+        try {
+            while (clients.size() < 80) {
+                clients.add(openSession());
+                clients.getLast().sendBytes(WireClient.createMessage('Q', "COPY wide (c1) FROM STDIN"));
+            }
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> cluster.sendGet(TestCluster.FIRST_GATEWAY, "/metrics")
+                            .body()
+                            .lines()
+                            .anyMatch(line -> line.matches("sonmar_memory_queued.* [1-9].*")));
+        } finally {
+            for (WireClient client : clients) {
+                client.close();
+            }
+        }
+    }
+
+    private static WireClient openSession() throws IOException {
+        WireClient client = new WireClient(cluster, TestCluster.FIRST_GATEWAY);
+        client.sendBytes(WireClient.STARTUP);
+        client.readUntil('Z');
+        return client;
     }
 }

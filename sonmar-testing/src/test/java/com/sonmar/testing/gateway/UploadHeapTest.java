@@ -1,6 +1,7 @@
 package com.sonmar.testing.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import com.sonmar.metadata.Role;
@@ -17,6 +18,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +88,51 @@ class UploadHeapTest {
                     socket.close();
                 }
             }
+        }
+    }
+
+    @Test
+    void limitsTheSizeOfHeaders() throws IOException, InterruptedException {
+        HttpRequest.Builder request = HttpRequest.newBuilder(getUri("/health"));
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            request.setHeader("Cookie", "a".repeat(30_000));
+            assertThat(client.send(request.build(), HttpResponse.BodyHandlers.ofString())
+                            .body())
+                    .contains("ready");
+            request.setHeader("Cookie", "a".repeat(40_000));
+            assertThatIOException()
+                    .isThrownBy(() -> client.send(request.build(), HttpResponse.BodyHandlers.ofString()));
+        }
+    }
+
+    /** The readers of each kind of upload would together hold more than the heap. */
+    @Test
+    void servesConcurrentUploadsOfLongLines() throws SQLException {
+        cluster.execute("CREATE TABLE documents (body text, ids int[])");
+        String json = "application/x-ndjson";
+
+        assertThat(sendUploads(16, json, "{\"body\": \"" + "x".repeat(7_000_000) + "\"}"))
+                .containsOnly(200);
+        assertThat(sendUploads(4, json, "{\"ids\": [" + "1,".repeat(10_000_000) + "1]}"))
+                .containsOnly(413);
+        assertThat(sendUploads(4, "text/csv", "1,".repeat(4_000_000) + "\nbody\na"))
+                .containsOnly(200);
+        assertThat(cluster.queryRows("SELECT count(*) FROM documents")).containsExactly(List.of("20"));
+    }
+
+    /** Returns the status of each upload. */
+    private List<Integer> sendUploads(int uploadCount, String contentType, String body) {
+        HttpRequest request = HttpRequest.newBuilder(getUri("/v1/tables/documents/events"))
+                .header("Content-Type", contentType)
+                .POST(HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            return Stream.generate(() -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding()))
+                    .limit(uploadCount)
+                    .toList()
+                    .stream()
+                    .map(response -> response.join().statusCode())
+                    .toList();
         }
     }
 

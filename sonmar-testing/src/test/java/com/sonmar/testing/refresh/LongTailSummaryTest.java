@@ -46,6 +46,19 @@ class LongTailSummaryTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a shape without a varying literal gets no cube at its first execution",
+            withExceptions = TailScanException.class)
+    void viewThatSharesNoCubeStartsWithoutScanningTheTail() throws SQLException {
+        try (RefreshChecker checker = new RefreshChecker(cluster, "UTC")) {
+            createTrimmedTail(checker);
+
+            checkNoScan(checker.explainRefresh(
+                    "SELECT store, count(*) FROM events WHERE t >= now() - interval '2 hours' GROUP BY 1"));
+        }
+    }
+
     /** Changes are trimmed in the background, so this starts new views until one scans. */
     @Test
     @ExpectedToFail(
@@ -65,10 +78,7 @@ class LongTailSummaryTest {
                     .pollInterval(Duration.ofSeconds(1))
                     .pollInSameThread()
                     .until(() -> {
-                        String plan = checker.explainRefresh(writePanel(nextStore++));
-                        if (plan.contains("Cache: not used")) {
-                            throw new TailScanException(plan);
-                        }
+                        checkNoScan(checker.explainRefresh(writePanel(nextStore++)));
                         return true;
                     });
         }
@@ -80,6 +90,12 @@ class LongTailSummaryTest {
 
         TailScanException(String plan) {
             super("a new view has scanned the tail: " + plan);
+        }
+    }
+
+    private static void checkNoScan(String plan) {
+        if (plan.contains("Cache: not used")) {
+            throw new TailScanException(plan);
         }
     }
 
