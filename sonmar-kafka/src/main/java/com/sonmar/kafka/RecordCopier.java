@@ -5,6 +5,7 @@ import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.ingest.LogWriteService;
 import com.sonmar.ingest.WriteCommand;
+import com.sonmar.ingest.format.ArraySizes;
 import com.sonmar.kafka.client.BoundedConsumer;
 import com.sonmar.kafka.client.SourceOptions;
 import com.sonmar.kafka.debezium.apply.ColumnHistory;
@@ -17,6 +18,7 @@ import com.sonmar.metadata.Catalog;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -126,11 +128,11 @@ final class RecordCopier implements AutoCloseable {
             fixedRowBytes = layout.getFixedRowBytes();
             return;
         }
-        long byteCount = records.stream()
-                .mapToLong(record -> BoundedConsumer.getSizeInBytes(record) + layout.getFixedRowBytes())
-                .sum();
-        LogWriteService.MemoryReservation memory =
-                services.writer().reserveMemory(ROW_COPY_COUNT * byteCount, this::waitForCommit);
+        LongSummaryStatistics sizes =
+                records.stream().mapToLong(BoundedConsumer::getSizeInBytes).summaryStatistics();
+        long byteCount = ROW_COPY_COUNT * (sizes.getSum() + sizes.getCount() * layout.getFixedRowBytes())
+                + ArraySizes.estimateForDocuments(layout.table(), sizes.getSum(), sizes.getMax());
+        LogWriteService.MemoryReservation memory = services.writer().reserveMemory(byteCount, this::waitForCommit);
         try {
             startCommit(records, layout, memory);
         } catch (RuntimeException e) {

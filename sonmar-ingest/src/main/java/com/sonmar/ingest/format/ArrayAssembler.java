@@ -6,7 +6,6 @@ import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.functions.format.Utf8;
@@ -15,7 +14,6 @@ import java.util.stream.IntStream;
 
 /** Builds the arrays of one column from their elements, and appends them to a {@link RowAssembler}. */
 final class ArrayAssembler {
-    private static final long MAX_ELEMENT_COUNT = HeapLimit.PARSED_ARRAY.getBytes() / 128;
 
     /** The elements that are parsed from text have no time zone. */
     private static final TextFormat TEXT_FORMAT = new TextFormat("UTC");
@@ -51,12 +49,7 @@ final class ArrayAssembler {
 
     /** Appends one array. {@code elementConverter} appends the element at each index in {@code [start, end)}, or nothing if that is NULL. */
     void appendArray(int start, int end, IntConsumer elementConverter) {
-        if (end - start > MAX_ELEMENT_COUNT) {
-            throw assembler.toRowError(
-                    SqlState.OUT_OF_MEMORY,
-                    "the array of column \"%s\" has more than %d elements, which is the limit for this node's heap"
-                            .formatted(assembler.getFieldName(column), MAX_ELEMENT_COUNT));
-        }
+        assembler.reserveElements(column, end - start);
         builder = VectorBuilder.createChecked(elementType, end - start, byteCount -> {
             if (byteCount > 2L * InputRows.MAX_ROW_BYTES) {
                 throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
@@ -71,6 +64,7 @@ final class ArrayAssembler {
             }
         }
         Vector elements = builder.build();
+        builder = new VectorBuilder(elementType, 0);
         assembler
                 .getBuilder(column)
                 .appendObject(IntStream.range(0, elements.size())

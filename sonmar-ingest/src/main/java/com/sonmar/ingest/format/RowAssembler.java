@@ -49,6 +49,10 @@ final class RowAssembler {
     /** What a builder takes for each row, also for a NULL, beside the bytes of its input. */
     private static final int CELL_BYTES = Long.BYTES + 1;
 
+    /** The slots and the key of an entry in a string column's dictionary. */
+    private static final int DICTIONARY_ENTRY_BYTES = 60;
+
+    private static final int MAX_DICTIONARY_ENTRY_COUNT = 1024;
     private static final int VALUE_STEP_BYTES = 64 << 10;
     private static final int MAX_QUOTED_LENGTH = 100;
 
@@ -60,6 +64,7 @@ final class RowAssembler {
     private final VectorBuilder[] builders;
     private final LongConsumer reserveMemory;
     private final int maxRowCount;
+    private final long stringColumnCount;
 
     /** By column, the number of the last row that had an explicit NULL. */
     private final long[] lastNullRows;
@@ -78,6 +83,8 @@ final class RowAssembler {
     private long jsonbByteCount;
     private long objectByteCount;
     private long reservedValueBytes;
+    private int reservedElementCount;
+    private long rowElementCount;
     private long rowNumber = 1;
 
     /** Reads one row into the assembler. */
@@ -95,6 +102,9 @@ final class RowAssembler {
                 Integer.highestOneBit(MAX_BATCH_BYTES / Math.max(1, CELL_BYTES * types.length)),
                 INITIAL_CAPACITY,
                 Batch.TARGET_ROW_COUNT);
+        this.stringColumnCount = Stream.of(types)
+                .filter(type -> type.getRepresentation() == Representation.BYTES)
+                .count();
         this.textFormat = new TextFormat(timeZone);
         this.zoneCheck = new TimeZoneCheck(timeZone);
         this.builders = new VectorBuilder[types.length];
@@ -201,6 +211,9 @@ final class RowAssembler {
             setOperation(data, start, end);
             return;
         }
+        if (types[field].elementType() != null) {
+            reserveElements(field, ArraySizes.countTextElements(data, start, end));
+        }
         try {
             textFormat.parse(types[field], data, start, end, builders[field]);
         } catch (SonmarException e) {
@@ -227,6 +240,9 @@ final class RowAssembler {
     /** Parses a value as PostgreSQL's receive function does. */
     void appendBinary(int column, byte[] data, int start, int end) {
         byteCount += end - start;
+        if (types[column].elementType() != null) {
+            reserveElements(column, ArraySizes.countBinaryElements(data, start, end));
+        }
         try {
             BinaryFormat.parse(types[column], data, start, end, builders[column]);
         } catch (SonmarException e) {
@@ -274,6 +290,7 @@ final class RowAssembler {
                 }
             }
             rowHasOperation = false;
+            rowElementCount = 0;
             rowCount++;
             rowNumber++;
             reserveNextRow();
@@ -292,15 +309,38 @@ final class RowAssembler {
         return new InputRows(new Batch(columns, rowCount), deletes, updatedColumns);
     }
 
-    /** The builders double their capacity. */
-    private void reserveNextRow() {
-        long valueBytes = Math.min(jsonbByteCount + objectByteCount, MAX_BATCH_BYTES);
+    /** Call it before an array of the current row is parsed. */
+    void reserveElements(int column, int elementCount) {
+        rowElementCount += elementCount;
+        if (rowElementCount > ArraySizes.MAX_ROW_ELEMENT_COUNT) {
+            throw toRowError(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the arrays up to column %s have %d elements, so the row is longer than %d bytes"
+                            .formatted(quote(getFieldName(column)), rowElementCount, InputRows.MAX_ROW_BYTES));
+        }
+        if (elementCount > reservedElementCount) {
+            reserveMemory.accept(ArraySizes.PARSED_ELEMENT_BYTES * (elementCount - reservedElementCount));
+            reservedElementCount = elementCount;
+        }
+    }
+
+    private void reserveValues() {
+        long valueBytes = jsonbByteCount + objectByteCount;
         if (valueBytes >= reservedValueBytes + VALUE_STEP_BYTES) {
             reserveMemory.accept(valueBytes - reservedValueBytes);
             reservedValueBytes = valueBytes;
         }
+    }
+
+    private long estimateBuilderBytes(long capacity) {
+        return capacity * CELL_BYTES * types.length
+                + Math.min(capacity, MAX_DICTIONARY_ENTRY_COUNT) * DICTIONARY_ENTRY_BYTES * stringColumnCount;
+    }
+
+    /** The builders double their capacity. */
+    private void reserveNextRow() {
         if (rowCount >= Math.max(INITIAL_CAPACITY, reservedRowCount) && rowCount < maxRowCount) {
-            reserveMemory.accept((2L * rowCount - reservedRowCount) * CELL_BYTES * types.length);
+            reserveMemory.accept(estimateBuilderBytes(2L * rowCount) - estimateBuilderBytes(reservedRowCount));
             reservedRowCount = 2 * rowCount;
         }
     }
@@ -331,10 +371,11 @@ final class RowAssembler {
             } else {
                 objectByteCount += addedBytes;
             }
-            if (jsonbByteCount > 2L * InputRows.MAX_ROW_BYTES) {
+            if (Math.max(jsonbByteCount, objectByteCount) > 2L * InputRows.MAX_ROW_BYTES) {
                 throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
                         "the row is longer than %d bytes", InputRows.MAX_ROW_BYTES);
             }
+            reserveValues();
         });
     }
 

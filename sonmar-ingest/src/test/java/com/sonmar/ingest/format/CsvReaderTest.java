@@ -4,6 +4,8 @@ import static com.sonmar.ingest.format.ReaderFixture.assertRefused;
 import static com.sonmar.ingest.format.ReaderFixture.readRows;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
@@ -13,10 +15,12 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,6 +116,50 @@ class CsvReaderTest {
                 new InputFormat.Csv(), new ByteArrayInputStream(input), table, "UTC", reservedBytes::addAndGet)) {
             assertThat(requireNonNull(reader.readNext()).rows().rowCount()).isLessThan(100);
             assertThat(reservedBytes).hasValueGreaterThan(1 << 20);
+        }
+    }
+
+    /** A quoted comma separates no elements. */
+    @Test
+    void reservesTheElementsOfAnArrayBeforeItIsParsed() {
+        DataType type = DataType.ofArray(DataType.INTEGER);
+        String row = "\"{" + "1,".repeat(300_000) + "x}\"";
+        AtomicLong reservedBytes = new AtomicLong();
+
+        assertThatThrownBy(() -> readFirstBatch(List.of(type), row, reservedBytes))
+                .hasMessageContaining("invalid input syntax");
+        assertThat(reservedBytes).hasValueGreaterThan(64L * 300_000);
+        assertThatThrownBy(() -> readFirstBatch(List.of(type, type), row.replace('x', '1') + "," + row, reservedBytes))
+                .hasMessageContaining("600002 elements");
+        assertThatNoException()
+                .isThrownBy(() -> readFirstBatch(
+                        List.of(DataType.ofArray(DataType.TEXT)),
+                        "\"{\"\"\\\"\"" + ",".repeat(600_000) + "\"\"}\"",
+                        reservedBytes));
+    }
+
+    @Test
+    void reservesTheDictionariesOfShortStrings() throws IOException {
+        String rows = IntStream.range(0, 100)
+                .mapToObj(row -> String.join(",", Collections.nCopies(100, "" + row)))
+                .collect(Collectors.joining("\n"));
+        AtomicLong reservedBytes = new AtomicLong();
+
+        readFirstBatch(Collections.nCopies(100, DataType.TEXT), rows, reservedBytes);
+
+        assertThat(reservedBytes).hasValueGreaterThan(56L * 100 * 100);
+    }
+
+    private static void readFirstBatch(List<DataType> types, String rows, AtomicLong reservedBytes) throws IOException {
+        List<Column> columns = IntStream.range(0, types.size())
+                .mapToObj(index -> new Column(index + 1, "c" + index, types.get(index), true))
+                .toList();
+        TableDefinition table = new TableDefinition(1, "samples", columns, List.of(), 1, List.of(), null);
+        byte[] input = (columns.stream().map(Column::name).collect(Collectors.joining(",")) + "\n" + rows)
+                .getBytes(StandardCharsets.UTF_8);
+        try (RowReader reader = RowReader.open(
+                new InputFormat.Csv(), new ByteArrayInputStream(input), table, "UTC", reservedBytes::addAndGet)) {
+            assertThat(reader.readNext()).isNotNull();
         }
     }
 }

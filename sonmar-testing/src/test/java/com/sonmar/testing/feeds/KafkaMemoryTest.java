@@ -35,6 +35,24 @@ class KafkaMemoryTest extends KafkaFixture {
         assertThat(queryText("SELECT count(*), count(DISTINCT id) FROM notes")).isEqualTo("300 300");
     }
 
+    /** Each record has 800 kB, and takes about 40 MB while it is decoded. */
+    @Test
+    void longArraysOfManyTasksLoad() throws Exception {
+        int taskCount = 64;
+        broker.createTopic("signals", taskCount);
+        String value = "{\"levels\": [" + "1,".repeat(400_000) + "1]}";
+        broker.sendRecords(IntStream.range(0, taskCount)
+                .mapToObj(partition -> new ProducerRecord<>("signals", partition, null, value)));
+        cluster.execute("CREATE TABLE signals (levels real[])");
+        createSource("signals", ", tasks = " + taskCount);
+
+        for (int count = 8; count <= taskCount; count += 8) {
+            waitForRecords("signals", count);
+        }
+        assertThat(queryText("SELECT count(*) FROM signals")).isEqualTo("64");
+        cluster.execute("DROP KAFKA SOURCE signals", "DROP TABLE signals");
+    }
+
     /** With a short first note, the consumer holds each partition's large record instead of the merge. */
     @ParameterizedTest
     @ValueSource(ints = {6_000_000, 140_000})
