@@ -152,5 +152,6 @@ Each file here records one design decision: the problem, the options with their 
 - [sql-conformance](sql-conformance.md): What each method of comparison with PostgreSQL found.
 - [test-suite-time](test-suite-time.md): Where the test suite spends its time, and how its stages are scheduled.
 - [flaky-tests](flaky-tests.md): The causes of tests that failed intermittently.
+- [contradictions](contradictions.md): Where the documents of 0.4.0 contradicted each other, and the outcome of each.
 - [changed-tests](changed-tests.md): A review of whether changed fault tests are as strict as before.
 - [limits-and-bugs](limits-and-bugs.md): Recorded problems that are limits and not bugs.

@@ -46,6 +46,9 @@ final class DeltaFanOut implements AutoCloseable {
     /** Slower parts are costly to repeat, or show an overloaded group. */
     private static final long MAX_HEDGED_MEDIAN_NANOS = Duration.ofMillis(25).toNanos();
 
+    /** In this time the other parts start the loads that they lack too. */
+    private static final Duration COLD_CANCELLATION_DELAY = Duration.ofMillis(100);
+
     private final CacheCaller caller;
     private final WorkerClient workers;
     private final WorkerDirectory directory;
@@ -63,6 +66,9 @@ final class DeltaFanOut implements AutoCloseable {
 
     /** Completes with true when the missing parts are due for hedges, or with false once all have ended. */
     private final CompletableFuture<Boolean> needsHedges = new CompletableFuture<>();
+
+    /** Completes shortly after a part has lacked its rows, which makes the outputs of the others useless. */
+    private final CompletableFuture<Boolean> coldTimeout = new CompletableFuture<>();
 
     DeltaFanOut(
             CacheCaller caller,
@@ -103,16 +109,21 @@ final class DeltaFanOut implements AutoCloseable {
                 remoteParts.getLast().watchReply();
             }
         });
-        CompletableFuture<?> remoteEnd = CompletableFuture.allOf(
+        CompletableFuture<?> allReplies = CompletableFuture.allOf(
                 remoteParts.stream().map(part -> part.reader).toArray(CompletableFuture<?>[]::new));
+        CompletableFuture<?> remoteEnd = CompletableFuture.anyOf(allReplies, coldTimeout);
         var _ = remoteEnd.whenComplete((_, _) -> needsHedges.complete(false));
 
         List<CacheResult> results = new ArrayList<>();
         localParts.forEach(part -> results.add(computeLocalPart(part)));
+        results.forEach(this::recordOutcome);
         if (Futures.getResult(needsHedges)) {
             remoteParts.forEach(RemotePart::startHedge);
         }
         Futures.getResult(remoteEnd);
+        if (!allReplies.isDone()) {
+            return CacheResult.of(CacheOutcome.COLD);
+        }
         remoteParts.forEach(part -> results.add(part.reader.resultNow().get()));
         return CacheResult.addDeltas(results);
     }
@@ -133,6 +144,12 @@ final class DeltaFanOut implements AutoCloseable {
             recordSmallOutput();
         }
         return result;
+    }
+
+    private void recordOutcome(CacheResult result) {
+        if (result.getOutcome() == CacheOutcome.COLD) {
+            var _ = CoarseTimeouts.completeOnTimeout(coldTimeout, true, COLD_CANCELLATION_DELAY);
+        }
     }
 
     private void recordSmallOutput() {
@@ -175,6 +192,7 @@ final class DeltaFanOut implements AutoCloseable {
                     threads.submit(() -> reader.completeAsync(
                             () -> {
                                 CacheResult result = finishRemotePart(worker, request, call);
+                                recordOutcome(result);
                                 return () -> result;
                             },
                             Runnable::run));

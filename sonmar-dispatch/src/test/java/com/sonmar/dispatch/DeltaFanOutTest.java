@@ -48,6 +48,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One group of three workers. Each part's row count has one bit for each of its shards. */
 class DeltaFanOutTest implements RpcClient {
@@ -75,11 +77,13 @@ class DeltaFanOutTest implements RpcClient {
                     new Settings(Map.of("cache.replica-count", "1"))),
             WORKERS.getFirst(),
             new MemoryPool(1 << 24, 1 << 20, null),
-            (request, _) -> computePart(request),
+            (request, _) -> computePart(request, 1),
             _ -> {});
 
     /** Receives the page with which a healthy worker would answer. */
     private Function<ScanPage, CompletableFuture<ScanPage>> faultyWorker = CompletableFuture::completedFuture;
+
+    private int coldPort;
 
     @Test
     void addsThePartOfEachShardOnce() {
@@ -102,6 +106,16 @@ class DeltaFanOutTest implements RpcClient {
 
         assertThat(computeDelta(LoadPolicy.WAITING).summary().readRowCount()).isEqualTo(ALL_SHARD_BITS);
         assertThat(computeDelta(LoadPolicy.NON_WAITING).getOutcome()).isEqualTo(CacheOutcome.COLD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void cancelsAPendingPartAfterAnotherHasLackedItsRows(int port) {
+        coldPort = port;
+        faultyWorker = _ -> new CompletableFuture<>();
+
+        assertThat(computeDelta(LoadPolicy.NON_WAITING).getOutcome()).isEqualTo(CacheOutcome.COLD);
+        assertThat(cancelCount).hasValue(1);
     }
 
     @Test
@@ -144,7 +158,12 @@ class DeltaFanOutTest implements RpcClient {
     private CompletableFuture<?> answerCall(NodeAddress address, RpcMethod<?, ?> method, Object request) {
         if (request instanceof WorkerProtocol.CacheMessage message) {
             ScanPage page = new ScanPage(
-                    List.of(), List.of(), null, computePart(message.request()).summary(), ReadCounts.NONE, 0);
+                    List.of(),
+                    List.of(),
+                    null,
+                    computePart(message.request(), address.port()).summary(),
+                    ReadCounts.NONE,
+                    0);
             lastPagesByScanId.put(message.scanId(), page);
             return address.port() == FAULTY_PORT ? faultyWorker.apply(page) : CompletableFuture.completedFuture(page);
         }
@@ -165,6 +184,10 @@ class DeltaFanOutTest implements RpcClient {
         }
         cancelCount.addAndGet(method.equals(WorkerProtocol.CANCEL) ? 1 : 0);
         return new CompletableFuture<>();
+    }
+
+    private CacheResult computePart(CacheRequest request, int port) {
+        return port == coldPort ? CacheResult.of(CacheOutcome.COLD) : computePart(request);
     }
 
     static CacheResult computePart(CacheRequest request) {

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
 import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.RankedQueue;
 import com.sonmar.common.concurrent.SingleFlight;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -298,11 +299,11 @@ final class PartitionLoader implements AutoCloseable {
                 source.getTable().name());
     }
 
-    private void runLoad(Load load, LoadQueue queue) {
+    private void runLoad(Load load, RankedQueue queue) {
         try {
             // The timeout starts with the first attempt.
             Supplier<Long> deadlineNanos = Suppliers.memoize(() -> System.nanoTime() + PEER_READ_TIMEOUT.toNanos());
-            while (!queue.runLoad(
+            while (!queue.runTask(
                     load.rank::get, () -> attemptLoad(load, System.nanoTime() - deadlineNanos.get() < 0))) {
                 Futures.sleep(PEER_RETRY_DELAY);
             }

@@ -1,5 +1,6 @@
 package com.sonmar.incremental.segment;
 
+import com.sonmar.common.concurrent.RankedQueue;
 import com.sonmar.common.memory.HeapLimit;
 import com.sonmar.incremental.request.Medium;
 import java.util.Collection;
@@ -23,8 +24,8 @@ final class SegmentBudget {
     private final long diskLimitBytes;
     private final ToLongFunction<Medium> activeBytes;
     private final ToLongFunction<Medium> residentBytes;
-    private final LoadQueue largeLoads = new LoadQueue(MAX_LOAD_COUNT);
-    private final LoadQueue smallLoads = new LoadQueue(MAX_LOAD_COUNT);
+    private final RankedQueue largeLoads = new RankedQueue(MAX_LOAD_COUNT);
+    private final RankedQueue smallLoads = new RankedQueue(MAX_LOAD_COUNT);
 
     /**
      * What a load is estimated to need.
@@ -98,7 +99,7 @@ final class SegmentBudget {
     }
 
     /** Small loads have their own queue, so that the edge of a window does not wait for a whole table. */
-    LoadQueue getLoadQueue(long rowCount) {
+    RankedQueue getLoadQueue(long rowCount) {
         return rowCount > SegmentWriter.MAX_ROW_COUNT ? largeLoads : smallLoads;
     }
 }

@@ -9,6 +9,7 @@ import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.codec.BatchCodec;
 import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.RankedQueue;
 import com.sonmar.common.concurrent.SharedTask;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.execution.aggregate.RetractableTable;
@@ -24,6 +25,7 @@ import com.sonmar.incremental.time.TimeRanges;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -38,6 +40,7 @@ final class IncrementalView {
     private static final Duration ABANDONED_START_TIMEOUT = Duration.ofSeconds(10);
 
     private static final Duration MIN_OVERTAKEN_LAG = Duration.ofSeconds(2);
+    private static final Duration MIN_CATCH_UP_LAG = Duration.ofSeconds(10);
     private static final Duration ACTIVE_PERIOD = Duration.ofSeconds(15);
     private static final long MAX_COPIED_BYTES = 16 << 20;
 
@@ -50,6 +53,7 @@ final class IncrementalView {
     private final ReentrantLock stateLock = new ReentrantLock(true);
     private final CheckpointSchedule checkpoints = new CheckpointSchedule(System::nanoTime);
     private final StepQueue steps = new StepQueue();
+    private final RankedQueue catchUps = new RankedQueue(1);
     private final WaitingRefreshes waitingRefreshes = new WaitingRefreshes();
     private final RefreshForecast forecast = new RefreshForecast();
     private volatile Version version;
@@ -207,16 +211,33 @@ final class IncrementalView {
 
     /** Returns whether {@code target} is a delayed request, after which the view would have to read the same rows again to return. */
     boolean isOvertaken(Version target) {
-        TimeRanges current = version.plan.conditions().times();
-        TimeRanges requested = target.plan.conditions().times();
         return usage == Usage.REFRESHED
                 && !waitingRefreshes.containsRefresh(target)
                 && sizeInBytes <= MAX_COPIED_BYTES
-                && !current.isEmpty()
-                && !requested.isEmpty()
-                && LongMath.saturatedSubtract(current.getStart(0), requested.getStart(0))
-                        > TimeColumn.fromDuration(version.cut.getDefinition(), MIN_OVERTAKEN_LAG)
+                && startsLater(version, target, MIN_OVERTAKEN_LAG)
                 && System.nanoTime() - lastStepNanos < ACTIVE_PERIOD.toNanos();
+    }
+
+    /** Returns whether the step to {@code target} has to read the rows of several refreshes. */
+    boolean isBehind(Version target) {
+        Version current = version;
+        return usage == Usage.REFRESHED
+                && (target.plan.getNowMicros() - current.plan.getNowMicros()
+                                > TimeUnit.MICROSECONDS.convert(MIN_CATCH_UP_LAG)
+                        || startsLater(target, current, MIN_CATCH_UP_LAG));
+    }
+
+    RankedQueue getCatchUps() {
+        return catchUps;
+    }
+
+    private static boolean startsLater(Version later, Version earlier, Duration minDifference) {
+        TimeRanges laterTimes = later.plan.conditions().times();
+        TimeRanges earlierTimes = earlier.plan.conditions().times();
+        return !laterTimes.isEmpty()
+                && !earlierTimes.isEmpty()
+                && LongMath.saturatedSubtract(laterTimes.getStart(0), earlierTimes.getStart(0))
+                        > TimeColumn.fromDuration(later.cut.getDefinition(), minDifference);
     }
 
     /** The copy is reserved in {@code memory}. */

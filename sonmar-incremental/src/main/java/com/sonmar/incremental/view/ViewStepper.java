@@ -1,6 +1,7 @@
 package com.sonmar.incremental.view;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.concurrent.SharedTask;
 import com.sonmar.common.metrics.RefreshStage;
 import com.sonmar.execution.aggregate.RetractableTable;
 import com.sonmar.execution.memory.MemoryBudget;
@@ -18,9 +19,12 @@ import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableSnapshots;
 import com.sonmar.incremental.time.TimeRanges;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +37,8 @@ record ViewStepper(CachePeers peers, TableSnapshots snapshots, MemoryPool pool, 
 
     /** Between the additions and the removals of a step, a state has the groups of two windows. */
     private static final int MAX_TRANSIENT_SIZE_FACTOR = 3;
+
+    private static final Duration ABANDONED_CATCH_UP_TIMEOUT = Duration.ofMinutes(1);
 
     /**
      * Steps {@code view} to {@code target}, and returns its output there. A step that fails or is canceled leaves the state unchanged.
@@ -50,6 +56,30 @@ record ViewStepper(CachePeers peers, TableSnapshots snapshots, MemoryPool pool, 
                                 ? CacheResult.of(
                                         step.getOutcome(), step.summary().readRowCount(), output.batches())
                                 : output));
+    }
+
+    /**
+     * Like {@link #readView}, for a view that is behind. Such steps run one at a time in the order of their windows, and one that has begun
+     * outlives its caller. See journal/bugs/canceled-catch-up-starts-over.md. Returns nothing if {@code target} needs no catch-up
+     * when its turn comes. The output is not reserved.
+     */
+    Optional<CacheResult> catchUpView(IncrementalView view, IncrementalView.Version target, LoadPolicy policy) {
+        AtomicBoolean isAwaited = new AtomicBoolean(true);
+        long startTime = target.plan().conditions().times().findMinTime();
+        Supplier<Optional<CacheResult>> step = () -> {
+            if (!isAwaited.get() || !view.isBehind(target) || view.isOvertaken(target)) {
+                return Optional.empty();
+            }
+            try (MemoryBudget memory = pool.createBudget()) {
+                return Optional.of(readView(view, target, policy, memory));
+            }
+        };
+        try {
+            return new SharedTask<>(() -> view.getCatchUps().runTask(() -> startTime, step), ABANDONED_CATCH_UP_TIMEOUT)
+                    .awaitResult();
+        } finally {
+            isAwaited.set(false);
+        }
     }
 
     /** Like {@link #readView}, without an output. Unless {@code discardsState}, a state that has no delta is kept. */

@@ -387,6 +387,10 @@ public final class Views {
 
     private CacheResult readView(
             IncrementalView view, IncrementalView.Version target, LoadPolicy policy, MemoryBudget memory) {
+        if (view.isBehind(target)
+                && stepper.catchUpView(view, target, policy).orElse(null) instanceof CacheResult result) {
+            return result.reserveBatches(memory);
+        }
         if (view.isOvertaken(target)) {
             try (MemoryBudget copyMemory = memory.createCopyBudget()) {
                 Optional<CacheResult> fromCopy = viewCopies

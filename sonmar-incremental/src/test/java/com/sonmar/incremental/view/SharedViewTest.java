@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.RankedQueue;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.incremental.LocalWorker;
@@ -92,20 +93,20 @@ class SharedViewTest {
             release = new CompletableFuture<>();
             List<Future<CacheOutcome>> refreshes = new ArrayList<>();
             try {
-                refreshes.add(threads.submit(() -> checkRefresh(tables, views, NOW + 10 * SECOND, positions)));
+                refreshes.add(threads.submit(() -> checkRefresh(tables, views, NOW + 7 * SECOND, positions)));
                 await().until(() -> removedTimes.size() == 1);
                 try (ExecutorService canceled = Executors.newVirtualThreadPerTaskExecutor()) {
-                    var _ = canceled.submit(() -> checkRefresh(tables, views, NOW + 11 * SECOND, positions));
+                    var _ = canceled.submit(() -> checkRefresh(tables, views, NOW + 8 * SECOND, positions));
                     await().until(() -> removedTimes.size() == 2);
                     canceled.shutdownNow();
                 }
-                refreshes.add(threads.submit(() -> checkRefresh(tables, views, NOW + 12 * SECOND, positions)));
+                refreshes.add(threads.submit(() -> checkRefresh(tables, views, NOW + 9 * SECOND, positions)));
                 await().until(() -> removedTimes.size() == 3);
             } finally {
                 release.complete(true);
             }
             assertThat(refreshes).allMatch(refresh -> Futures.getResult(refresh) == CacheOutcome.REFRESHED);
-            assertThat(removedTimes).extracting(TimeRanges::getLength).containsExactly(10 * SECOND, SECOND, 2 * SECOND);
+            assertThat(removedTimes).extracting(TimeRanges::getLength).containsExactly(7 * SECOND, SECOND, 2 * SECOND);
         }
     }
 
@@ -135,6 +136,42 @@ class SharedViewTest {
 
             assertThat(refreshes).allMatch(refresh -> Futures.getResult(refresh).hasOutput());
             assertThat(removedTimes).hasSize(7).allMatch(times -> times.getLength() == SECOND);
+        }
+    }
+
+    @Test
+    void viewThatIsBehindReadsEachRowOnceAlthoughRefreshesAreCanceled(@TempDir Path directory) throws IOException {
+        try (TableFixture tables = new TableFixture(directory, 1 << 28);
+                LocalWorker worker = new LocalWorker(tables);
+                ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Views views = new Views(
+                    holdDeltas(worker), tables.getContext().snapshots(), tables::getPositions, pool, 1 << 20, _ -> {});
+            upsertRows(tables);
+            Positions positions = tables.getPositions();
+            checkRefresh(tables, views, NOW, positions);
+            RankedQueue catchUps = views.listViews().getFirst().getCatchUps();
+            release = new CompletableFuture<>();
+            List<Future<CacheOutcome>> refreshes = new ArrayList<>();
+            try {
+                try (ExecutorService canceled = Executors.newVirtualThreadPerTaskExecutor()) {
+                    var _ = canceled.submit(() -> checkRefresh(tables, views, NOW + 20 * SECOND, positions));
+                    await().until(() -> removedTimes.size() == 1);
+                    var _ = canceled.submit(() -> checkRefresh(tables, views, NOW + 31 * SECOND, positions));
+                    await().until(() -> catchUps.countWaiters() == 1);
+                    canceled.shutdownNow();
+                }
+                for (int seconds : List.of(45, 33)) {
+                    refreshes.add(threads.submit(() -> checkRefresh(tables, views, NOW + seconds * SECOND, positions)));
+                    await().until(() -> catchUps.countWaiters() == 1 + refreshes.size());
+                }
+            } finally {
+                release.complete(true);
+            }
+
+            assertThat(refreshes).allMatch(refresh -> Futures.getResult(refresh) == CacheOutcome.REFRESHED);
+            assertThat(removedTimes)
+                    .extracting(TimeRanges::getLength)
+                    .containsExactly(20 * SECOND, 13 * SECOND, 12 * SECOND);
         }
     }
 

@@ -1,43 +1,42 @@
-package com.sonmar.incremental.segment;
+package com.sonmar.common.concurrent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.sonmar.common.concurrent.TaskGroup;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
-class LoadQueueTest {
-    private final LoadQueue queue = new LoadQueue(1);
+class RankedQueueTest {
+    private final RankedQueue queue = new RankedQueue(1);
     private final List<String> startedNames = new CopyOnWriteArrayList<>();
 
     @Test
-    void loadsStartByTheirCurrentRankAndACanceledOneKeepsNoPermit() {
+    void tasksStartByTheirCurrentRankAndACanceledOneKeepsNoPermit() {
         AtomicLong promotedRank = new AtomicLong(9);
-        try (TaskGroup loads = new TaskGroup(3)) {
-            queue.runLoad(() -> 0, () -> {
-                submitLoad(loads, "first", () -> 5);
-                submitLoad(loads, "second", () -> 5);
-                submitLoad(loads, "promoted", promotedRank::get);
+        try (TaskGroup tasks = new TaskGroup(3)) {
+            queue.runTask(() -> 0, () -> {
+                submitTask(tasks, "first", () -> 5);
+                submitTask(tasks, "second", () -> 5);
+                submitTask(tasks, "promoted", promotedRank::get);
                 try (TaskGroup canceled = new TaskGroup(1)) {
-                    submitLoad(canceled, "canceled", () -> 0);
+                    submitTask(canceled, "canceled", () -> 0);
                 }
                 await().until(() -> queue.countWaiters() == 3);
                 promotedRank.set(1);
                 return true;
             });
-            loads.awaitCompletion();
+            tasks.awaitCompletion();
         }
 
         assertThat(startedNames).containsExactly("promoted", "first", "second");
     }
 
-    private void submitLoad(TaskGroup loads, String name, LongSupplier rank) {
+    private void submitTask(TaskGroup tasks, String name, LongSupplier rank) {
         int waiterCount = queue.countWaiters();
-        loads.submit(() -> queue.runLoad(rank, () -> startedNames.add(name)));
+        tasks.submit(() -> queue.runTask(rank, () -> startedNames.add(name)));
         await().until(() -> queue.countWaiters() > waiterCount);
     }
 }

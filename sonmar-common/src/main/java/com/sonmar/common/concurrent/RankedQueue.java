@@ -1,38 +1,37 @@
-package com.sonmar.incremental.segment;
+package com.sonmar.common.concurrent;
 
 import com.google.common.annotations.VisibleForTesting;
-import com.sonmar.common.concurrent.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
-/** Bounds the running loads, and starts the waiting one with the least rank next. Ranks may change while loads wait. Thread-safe. */
-final class LoadQueue {
+/** Bounds the running tasks, and starts the waiting one with the least rank next. Ranks may change while tasks wait. Thread-safe. */
+public final class RankedQueue {
     private final List<Waiter> waiters = new ArrayList<>();
     private int freeCount;
 
     private record Waiter(LongSupplier rank, CompletableFuture<Boolean> admission) {}
 
-    LoadQueue(int maxRunningCount) {
+    public RankedQueue(int maxRunningCount) {
         freeCount = maxRunningCount;
     }
 
-    /** Returns the result of {@code load}. Loads of equal rank start in the order of their calls. */
-    boolean runLoad(LongSupplier rank, BooleanSupplier load) {
+    /** Returns the result of {@code task}. Tasks of equal rank start in the order of their calls. */
+    public <T> T runTask(LongSupplier rank, Supplier<T> task) {
         Waiter waiter = new Waiter(rank, new CompletableFuture<>());
         addWaiter(waiter);
         try {
             Futures.getResult(waiter.admission);
-            return load.getAsBoolean();
+            return task.get();
         } finally {
             removeWaiter(waiter);
         }
     }
 
     @VisibleForTesting
-    synchronized int countWaiters() {
+    public synchronized int countWaiters() {
         return waiters.size();
     }
 
