@@ -62,7 +62,7 @@ final class DependencyRows {
                         createDependency(ObjectIds.PG_ATTRDEF, entry.oid(), ObjectIds.PG_CLASS, sourceOid, "n"));
     }
 
-    /** From these, pg_dump defines a view after the primary keys that its GROUP BY needs. */
+    /** From these, pg_dump defines a view after the primary keys that it needs. */
     private static Stream<CatalogRow> listKeyDependencies(CatalogSnapshot snapshot, CatalogRelation view) {
         return ViewDefinition.findGroupedKeyTables(requireNonNull(view.view()), snapshot.createLookup()).stream()
                 .map(tableId -> createDependency(

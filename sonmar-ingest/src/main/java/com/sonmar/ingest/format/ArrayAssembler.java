@@ -40,6 +40,7 @@ final class ArrayAssembler {
     }
 
     void appendText(byte[] data, int length) {
+        assembler.refuseAmbiguousText(column, elementType, data, 0, length);
         try {
             TEXT_FORMAT.parse(elementType, data, 0, length, builder);
         } catch (SonmarException e) {

@@ -11,6 +11,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.TypeKind;
+import com.sonmar.functions.format.AmbiguityCheck;
 import com.sonmar.functions.format.BinaryFormat;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.functions.format.Utf8;
@@ -59,7 +60,7 @@ final class RowAssembler {
     private final TableDefinition table;
     private final DataType[] types;
     private final TextFormat textFormat;
-    private final TimeZoneCheck zoneCheck;
+    private final AmbiguityCheck ambiguityCheck;
     private final Map<String, Integer> fieldsByName = new HashMap<>();
     private final VectorBuilder[] builders;
     private final LongConsumer reserveMemory;
@@ -106,7 +107,7 @@ final class RowAssembler {
                 .filter(type -> type.getRepresentation() == Representation.BYTES)
                 .count();
         this.textFormat = new TextFormat(timeZone);
-        this.zoneCheck = new TimeZoneCheck(timeZone);
+        this.ambiguityCheck = new AmbiguityCheck(timeZone);
         this.builders = new VectorBuilder[types.length];
         this.lastNullRows = new long[types.length];
         fieldsByName.put(OPERATION_NAME, OPERATION_FIELD);
@@ -221,20 +222,19 @@ final class RowAssembler {
         }
     }
 
-    /** Like {@link #appendText}, but refuses a date such as 03/04/2024, since the input has no date style, and what {@link TimeZoneCheck} finds. */
+    /** Like {@link #appendText}, but refuses what {@link AmbiguityCheck} finds. */
     void appendUnambiguousText(int field, byte[] data, int start, int end) {
-        if (field != OPERATION_FIELD && hasDate(types[field]) && startsWithDayOrMonth(data, start, end)) {
-            throw toValueError(
-                    SqlState.INVALID_DATETIME_FORMAT,
-                    field,
-                    Utf8.decode(data, start, end),
-                    "the order of day and month is ambiguous; write the date as YYYY-MM-DD");
-        }
-        if (field != OPERATION_FIELD
-                && zoneCheck.findProblem(types[field], data, start, end) instanceof String problem) {
-            throw toValueError(SqlState.INVALID_DATETIME_FORMAT, field, Utf8.decode(data, start, end), problem);
+        if (field != OPERATION_FIELD) {
+            refuseAmbiguousText(field, types[field], data, start, end);
         }
         appendText(field, data, start, end);
+    }
+
+    /** {@code type} is that of {@code column}, or of its elements. */
+    void refuseAmbiguousText(int column, DataType type, byte[] data, int start, int end) {
+        if (ambiguityCheck.findProblem(type, data, start, end) instanceof String problem) {
+            throw toValueError(SqlState.INVALID_DATETIME_FORMAT, column, Utf8.decode(data, start, end), problem);
+        }
     }
 
     /** Parses a value as PostgreSQL's receive function does. */
@@ -447,32 +447,5 @@ final class RowAssembler {
             index++;
         }
         return index == lowerCase.length && start + index == end;
-    }
-
-    private static boolean hasDate(DataType type) {
-        return type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ;
-    }
-
-    /** Returns whether the text starts with one or two digits, a separator and another digit. */
-    private static boolean startsWithDayOrMonth(byte[] data, int start, int end) {
-        int index = start;
-        while (index < end && data[index] == ' ') {
-            index++;
-        }
-        int numberStart = index;
-        while (index < end && isDigit(data[index])) {
-            index++;
-        }
-        if (index == numberStart || index - numberStart > 2) {
-            return false;
-        }
-        while (index < end && "/.- ".indexOf(data[index]) >= 0) {
-            index++;
-        }
-        return index < end && isDigit(data[index]);
-    }
-
-    private static boolean isDigit(byte character) {
-        return character >= '0' && character <= '9';
     }
 }

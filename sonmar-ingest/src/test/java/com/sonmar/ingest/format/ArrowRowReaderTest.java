@@ -122,6 +122,19 @@ class ArrowRowReaderTest {
                 .hasMessageContaining("type date[], to which Arrow type List<Int(64, true)>");
     }
 
+    @Test
+    void refusesAnAmbiguousElementOfAList() {
+        ListVector lists = ListVector.empty("v", allocator);
+        lists.<VarCharVector>addOrGetVector(FieldType.nullable(ArrowType.Utf8.INSTANCE))
+                .getVector()
+                .setSafe(0, "10:00:00+02".getBytes(StandardCharsets.UTF_8));
+        lists.startNewValue(0);
+        lists.endValue(0, 1);
+
+        assertThatThrownBy(() -> readFirstValue(DataType.ofArray(DataType.TIME), lists))
+                .hasMessageContainingAll("row 1", "would lose its offset");
+    }
+
     private FieldVector createDurations(long firstNanos) {
         DurationVector durations =
                 new DurationVector("v", FieldType.nullable(new ArrowType.Duration(TimeUnit.NANOSECOND)), allocator);

@@ -66,6 +66,8 @@ class JsonLinesReaderTest {
             {"local": "2024-03-04T10:00:00+02:00"}      | would lose its offset
             {"local": "2024-03-04 10:00 Europe/Berlin"} | would lose its offset
             {"clock": "10:00-00:30"}                    | would lose its offset
+            {"delay": "-1h30m0s"}                       | the leading sign
+            {"delay": "-1 02:03:04"}                    | the leading sign
             {"tags": ["a", "\\ud83d"]}                  | unpaired Unicode surrogate
             """)
     void refusesAValueThatWouldBeMisread(String text, String expectedMessage) {
@@ -74,6 +76,7 @@ class JsonLinesReaderTest {
                 new Column(2, "times", DataType.ofArray(DataType.TIMESTAMPTZ), true),
                 new Column(4, "local", DataType.TIMESTAMP, true),
                 new Column(5, "clock", DataType.TIME, true),
+                new Column(6, "delay", DataType.INTERVAL, true),
                 new Column(3, "tags", DataType.ofArray(DataType.TEXT), true)));
         InputStream input = new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8));
         assertThatThrownBy(

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param outputs the output columns of each select item
  * @param literalOffsets the offset of each literal, by the identity of its value
  * @param zonedLiterals the text, with its UTC offset, of each literal that depends on the view's time zone, and the qualified name of each {@code regclass} that the search path does not find
- * @param groupedKeyTableIds the tables whose primary key lets it read a column that is not grouped
+ * @param groupedKeyTableIds the tables whose primary key lets it read a column that is not grouped, or is named by a {@code regclass} literal
  */
 record NameUses(
         String sql,

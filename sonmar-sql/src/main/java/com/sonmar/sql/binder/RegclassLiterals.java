@@ -99,8 +99,11 @@ record RegclassLiterals(
         Optional<TableDefinition> table = relations.findSource(tableReference) instanceof Source source
                 ? tables.findTableById(source.relationId())
                 : Optional.ofNullable(findStoredName(tableReference)).flatMap(tables::findTable);
-        return table.filter(TableDefinition::isKeyed)
-                .map(keyed -> tables.splitName(keyed.name()))
+        table = table.filter(TableDefinition::isKeyed);
+        if (uses != null && table.isPresent()) {
+            uses.groupedKeyTableIds().add(table.get().id());
+        }
+        return table.map(keyed -> tables.splitName(keyed.name()))
                 .map(current -> new RelationName(current.schema(), current.name() + KEY_INDEX_SUFFIX))
                 .orElse(null);
     }

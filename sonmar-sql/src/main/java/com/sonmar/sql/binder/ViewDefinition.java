@@ -51,7 +51,7 @@ public final class ViewDefinition {
                 : query;
     }
 
-    /** Returns the IDs of the tables on whose primary key the GROUP BY of {@code view} depends. */
+    /** Returns the IDs of the tables on whose primary key the GROUP BY or a {@code regclass} literal of {@code view} depends. */
     public static Set<Long> findGroupedKeyTables(View view, TableLookup tables) {
         ViewDefinition definition = new ViewDefinition(view, tables);
         return definition

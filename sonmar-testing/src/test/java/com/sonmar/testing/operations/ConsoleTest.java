@@ -213,6 +213,12 @@ class ConsoleTest {
         assertThat(browser.getTexts("#answer svg text")).contains("01-01 10:00", "01-01 22:00", "01-02 12:00");
 
         showResult(
+                "\"t\",\"n\"",
+                "\"timestamp with time zone\",\"bigint\"",
+                "[\"2019-12-25T10:00:00Z\",1],[\"2019-12-25T11:00:00Z\",3],[\"2024-12-25T10:00:00Z\",2]");
+        assertThat(browser.getTexts("#answer svg text")).contains("2019-12-25", "2024-12-25");
+
+        showResult(
                 "\"store\",\"n\"",
                 "\"text\",\"bigint\"",
                 "[\"Sonmar Retail store North\",1],[\"Sonmar Retail store South\",2]");

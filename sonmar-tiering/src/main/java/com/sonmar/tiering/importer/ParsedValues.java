@@ -2,10 +2,12 @@ package com.sonmar.tiering.importer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
+import com.sonmar.functions.format.AmbiguityCheck;
 import com.sonmar.functions.format.TextFormat;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -17,7 +19,16 @@ import java.util.stream.IntStream;
 final class ParsedValues {
     private static final Pattern NANOSECONDS = Pattern.compile("\\.\\d{6}0*[1-9]");
 
+    private static final AmbiguityCheck AMBIGUITY_CHECK = new AmbiguityCheck("UTC");
+
     private ParsedValues() {}
+
+    /** Throws if {@code text} may mean another value of {@code type} than the one that it is parsed as. */
+    static void refuseAmbiguousText(DataType type, byte[] text) {
+        if (AMBIGUITY_CHECK.findProblem(type, text, 0, text.length) instanceof String problem) {
+            throw SqlState.INVALID_DATETIME_FORMAT.toException("%s", problem);
+        }
+    }
 
     /** PostgreSQL's input rounds numbers and times, and drops trailing spaces, a date's time and a timestamp's zone. */
     static boolean isLossless(byte[] bytes, Value value) {

@@ -96,6 +96,7 @@ final class PartitionDirectories {
                 throw SqlState.NUMERIC_VALUE_OUT_OF_RANGE.toException(
                         "it cannot be converted to %s without loss", column.type());
             }
+            ParsedValues.refuseAmbiguousText(column.type(), text);
             if (column.type().kind() == TypeKind.TIMESTAMPTZ) {
                 checkSparkTimeZone(footer, decodeText(encodedText), value);
             }

@@ -86,6 +86,7 @@ interface ValueConverter {
             Utf8.validate(text, 0, text.length);
             Value value = format.parse(target, Utf8.decode(text, 0, text.length));
             checkLossless(ParsedValues.isLossless(text, value));
+            ParsedValues.refuseAmbiguousText(target, text);
             builder.appendObject(value.object());
         };
     }

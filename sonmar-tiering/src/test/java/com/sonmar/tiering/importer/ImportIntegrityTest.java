@@ -163,6 +163,18 @@ class ImportIntegrityTest {
     }
 
     @Test
+    void refusesATimeWhoseZoneWouldBeMisread() throws IOException {
+        TableDefinition table = createTable(DataType.ofArray(DataType.TIME));
+        writeValue("binary v (STRING)", "{10:00:00+02}");
+        assertThatThrownBy(() -> importDirectory(table)).hasMessageContaining("would lose its offset");
+
+        Files.delete(directory.resolve("a.parquet"));
+        writeIds("v=2024-03-04 10%3A00 IST/a.parquet", 1);
+        assertThatThrownBy(() -> importDirectory(createTable(DataType.TIMESTAMPTZ)))
+                .hasMessageContaining("IST is ambiguous");
+    }
+
+    @Test
     void convertsALargeDoubleToItsExactInteger() throws IOException {
         TableDefinition table = createTable(DataType.ofNumeric(20, 0));
         writeValue("double v", 0x1p60);

@@ -7,6 +7,8 @@ const MAX_SERIES_COUNT = 6;
 const MAX_BAR_GROUP_COUNT = 60;
 const MAX_LABEL_LENGTH = 14;
 const MIN_LABEL_WIDTH = 90;
+/** On a longer axis, the labels are days apart, and need the year more than the time. */
+const MAX_TIMED_SPAN_MILLIS = 30 * 24 * 3600 * 1000;
 const DAY_MILLIS = 86_400_000;
 const AXIS_FORMAT = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 3});
 
@@ -136,7 +138,8 @@ function createLines(series, labels, toY, plotWidth) {
             createSvgElement('title', {}, `${label}, ${name}: ${points.get(label)}`))));
   });
   const hasOnePointADay = new Set(labels.map(label => label.slice(0, 10))).size === labels.length;
-  const shortenLabel = label => hasOnePointADay ? label.slice(0, 10) : spanMillis < DAY_MILLIS ? label.slice(11, 19) : label.slice(5, 16).replace('T', ' ');
+  const shortenLabel = label => hasOnePointADay || spanMillis > MAX_TIMED_SPAN_MILLIS ? label.slice(0, 10)
+      : spanMillis < DAY_MILLIS ? label.slice(11, 19) : label.slice(5, 16).replace('T', ' ');
   return [...lines, ...createAxisLabels(sortedLabels, toX, shortenLabel)];
 }
 

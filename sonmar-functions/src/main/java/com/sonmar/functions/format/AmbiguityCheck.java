@@ -1,4 +1,4 @@
-package com.sonmar.ingest.format;
+package com.sonmar.functions.format;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.type.DataType;
@@ -6,14 +6,15 @@ import com.sonmar.common.type.TypeKind;
 import com.sonmar.functions.time.DateTimeParser;
 import com.sonmar.functions.time.SqlTimeZone;
 import java.nio.charset.StandardCharsets;
+import java.util.EnumSet;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the times in text whose zone PostgreSQL's input functions would guess or discard. */
-final class TimeZoneCheck {
+/** Finds the dates, times and intervals in loaded text whose meaning PostgreSQL's input functions would guess or discard. */
+public final class AmbiguityCheck {
     /** Any word but a month or a weekday, with an offset that is not 0. A name such as Etc/GMT+1 has one meaning. */
     private static final Pattern PREFIXED_OFFSET = Pattern.compile(
             "(?i)(?<![a-z]|etc/)(?!(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|mon|tue|wed|thu|fri|sat|sun)[a-z]*+-)[a-z]++[+-][0:]*+[1-9]");
@@ -21,35 +22,56 @@ final class TimeZoneCheck {
     /** The accepted abbreviations that Java writes for zones in different parts of the world. */
     private static final Set<String> AMBIGUOUS_ABBREVIATIONS = Set.of("AST", "BST", "CDT", "CST", "IST", "PST");
 
+    /** Go's -1h30m is -90 minutes, and PostgreSQL's is -30. Python's "-1 day, 23:00:00" has only PostgreSQL's meaning. */
+    private static final Pattern SINGLE_LEADING_SIGN =
+            Pattern.compile("(?i)\\s*+-\\s*+[\\d.:]++(?:-\\d++)?+(?!\\s*+days?,)[^-+1-9]*+[1-9][^-+]*+");
+
+    private static final Set<TypeKind> CHECKED_KINDS =
+            EnumSet.of(TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ, TypeKind.INTERVAL);
+
     private static final Pattern ARRAY_ELEMENT = Pattern.compile("\"[^\"]*+\"|[^{},\"]++");
 
     private final String requestZoneName;
 
-    TimeZoneCheck(String requestZoneName) {
+    public AmbiguityCheck(String requestZoneName) {
         this.requestZoneName = requestZoneName;
     }
 
     /** Returns why the text cannot be stored as {@code type} with its meaning, or null. It ignores invalid syntax. */
-    @Nullable
-    String findProblem(DataType type, byte[] data, int start, int end) {
+    public @Nullable String findProblem(DataType type, byte[] data, int start, int end) {
         TypeKind kind = Objects.requireNonNullElse(type.elementType(), type).kind();
-        if ((kind != TypeKind.TIMESTAMPTZ && kind != TypeKind.TIMESTAMP && kind != TypeKind.TIME)
-                || !(hasWord(data, start, end) || (kind != TypeKind.TIMESTAMPTZ && mayHaveOffset(data, start, end)))) {
+        if (!CHECKED_KINDS.contains(kind)) {
             return null;
         }
-        String text = new String(data, start, end - start, StandardCharsets.UTF_8);
-        if (PREFIXED_OFFSET.matcher(text).find()) {
-            return "an offset after a zone's name is east of UTC for Java and JavaScript, but west of it for POSIX; write only the offset, as in +01:00";
-        }
         return type.elementType() == null
-                ? findZoneProblem(kind, text)
+                ? findValueProblem(kind, data, start, end)
                 : ARRAY_ELEMENT
-                        .matcher(text)
+                        .matcher(Utf8.decode(data, start, end))
                         .results()
-                        .map(element -> findZoneProblem(kind, element.group().replace("\"", "")))
+                        .map(element -> element.group().replace("\"", "").getBytes(StandardCharsets.UTF_8))
+                        .map(element -> findValueProblem(kind, element, 0, element.length))
                         .filter(Objects::nonNull)
                         .findFirst()
                         .orElse(null);
+    }
+
+    private @Nullable String findValueProblem(TypeKind kind, byte[] data, int start, int end) {
+        if (kind == TypeKind.INTERVAL) {
+            return SINGLE_LEADING_SIGN.matcher(Utf8.decode(data, start, end)).matches()
+                    ? "the leading sign may apply to the first field or to all; give each field a sign, as in -1h -30m"
+                    : null;
+        }
+        if (kind != TypeKind.TIME && startsWithDayOrMonth(data, start, end)) {
+            return "the order of day and month is ambiguous; write the date as YYYY-MM-DD";
+        }
+        if (kind == TypeKind.DATE
+                || !(hasWord(data, start, end) || (kind != TypeKind.TIMESTAMPTZ && mayHaveOffset(data, start, end)))) {
+            return null;
+        }
+        String text = Utf8.decode(data, start, end);
+        return PREFIXED_OFFSET.matcher(text).find()
+                ? "an offset after a zone's name is east of UTC for Java and JavaScript, but west of it for POSIX; write only the offset, as in +01:00"
+                : findZoneProblem(kind, text);
     }
 
     private @Nullable String findZoneProblem(TypeKind kind, String text) {
@@ -79,7 +101,7 @@ final class TimeZoneCheck {
     private static boolean hasWord(byte[] data, int start, int end) {
         for (int index = start; index < end; index++) {
             if (data[index] >= 'A'
-                    && ("TZ{}".indexOf(data[index]) < 0
+                    && ("TZ".indexOf(data[index]) < 0
                             || (index + 1 < end && (data[index + 1] == '+' || data[index + 1] == '-')))) {
                 return true;
             }
@@ -98,5 +120,28 @@ final class TimeZoneCheck {
             }
         }
         return false;
+    }
+
+    /** Returns whether the text starts with one or two digits, a separator and another digit. */
+    private static boolean startsWithDayOrMonth(byte[] data, int start, int end) {
+        int index = start;
+        while (index < end && data[index] == ' ') {
+            index++;
+        }
+        int numberStart = index;
+        while (index < end && isDigit(data[index])) {
+            index++;
+        }
+        if (index == numberStart || index - numberStart > 2) {
+            return false;
+        }
+        while (index < end && "/.- ".indexOf(data[index]) >= 0) {
+            index++;
+        }
+        return index < end && isDigit(data[index]);
+    }
+
+    private static boolean isDigit(byte character) {
+        return character >= '0' && character <= '9';
     }
 }
