@@ -57,13 +57,16 @@ import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The gateway role: it serves the PostgreSQL protocol and the HTTP API over one read path and one write path. */
 public final class GatewayNode implements RoleService {
-    /** Running panels get this long to end when the node stops. */
+    /** Running statements and HTTP requests get this long to end when the node stops. */
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(20);
 
     private static final long MAX_BUFFER_BYTES = 1L << 30;
 
@@ -74,6 +77,7 @@ public final class GatewayNode implements RoleService {
     private final SourceRunner sourceRunner;
     private final ReadinessProbe readinessProbe;
     private final PgwireServer sqlServer;
+    private final HttpApi httpApi;
     private final @Nullable AuditTableWriter auditWriter;
     private final TemporarySchemaCleaner schemaCleaner;
     private final QueryReplay queryReplay;
@@ -172,7 +176,8 @@ public final class GatewayNode implements RoleService {
                 new OffloadingLogClient(log, new OffloadStore(objectStore, metadata.getClusterInfo())),
                 eraser,
                 settings);
-        context.httpServer().setRoleHandler(new HttpApi(services, icebergCatalog, httpLimits, queryMemory));
+        httpApi = new HttpApi(services, icebergCatalog, httpLimits, queryMemory);
+        context.httpServer().setRoleHandler(httpApi);
         queryReplay = new QueryReplay(services, context.dataDirectory(), readinessProbe::isReady);
     }
 
@@ -198,7 +203,8 @@ public final class GatewayNode implements RoleService {
 
     @Override
     public boolean isDrained() {
-        return sqlServer.getSessionCount() == 0 || System.nanoTime() - drainStartNanos > drainTimeout.toNanos();
+        return (sqlServer.getSessionCount() == 0 && !httpApi.hasActiveRequest())
+                || System.nanoTime() - drainStartNanos > drainTimeout.toNanos();
     }
 
     @Override
@@ -211,8 +217,18 @@ public final class GatewayNode implements RoleService {
                 auditWriter;
                 schemaCleaner;
                 queryReplay) {
-            sqlServer.awaitIdleSessions(STOP_TIMEOUT);
+            awaitIdleClients();
             sqlServer.close();
+        }
+    }
+
+    /** Returns once no statement or HTTP request runs, after {@link #STOP_TIMEOUT}, or if the thread is interrupted. */
+    private void awaitIdleClients() {
+        long startNanos = System.nanoTime();
+        while (System.nanoTime() - startNanos < STOP_TIMEOUT.toNanos()
+                && !Thread.currentThread().isInterrupted()
+                && (sqlServer.hasActiveSession() || httpApi.hasActiveRequest())) {
+            LockSupport.parkNanos(IDLE_CHECK_INTERVAL.toNanos());
         }
     }
 

@@ -20,7 +20,9 @@ public final class GatewaySettings {
             "gateway.max-http-result-size", "64MiB", "Largest JSON result of /v1/query; at most 1GiB.");
 
     public static final Setting<Duration> DRAIN_TIMEOUT = Setting.ofDuration(
-            "gateway.drain-timeout", "15s", "How long a draining gateway waits for its SQL sessions to end.");
+            "gateway.drain-timeout",
+            "15s",
+            "How long a draining gateway waits for its SQL sessions and HTTP requests to end.");
 
     public static final Setting<Integer> MIN_CONCURRENT_QUERIES = Setting.ofInteger(
             "gateway.min-concurrent-queries",

@@ -22,7 +22,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +42,7 @@ public final class PgwireServer implements AutoCloseable {
     private static final MemoryAccount ACCOUNT = MemoryTree.PROCESS.getAccount(MemoryUse.CONNECTIONS);
 
     private static final int ACCEPT_BACKLOG = 4096;
-    private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(20);
+
     private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
     private static final int CORE_COUNT = Math.max(4, Runtime.getRuntime().availableProcessors());
     private static final int MAX_LOGIN_COUNT = 32 * CORE_COUNT;
@@ -160,14 +159,8 @@ public final class PgwireServer implements AutoCloseable {
         return false;
     }
 
-    /** Returns once no session runs a statement, after {@code timeout}, or if the thread is interrupted. */
-    public void awaitIdleSessions(Duration timeout) {
-        long startNanos = System.nanoTime();
-        while (System.nanoTime() - startNanos < timeout.toNanos()
-                && !Thread.currentThread().isInterrupted()
-                && listSessions().stream().anyMatch(session -> session.state().equals("active"))) {
-            LockSupport.parkNanos(IDLE_CHECK_INTERVAL.toNanos());
-        }
+    public boolean hasActiveSession() {
+        return listSessions().stream().anyMatch(session -> session.state().equals("active"));
     }
 
     /** Stops listening, closes every connection and cancels its statement. */

@@ -16,6 +16,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -34,6 +35,7 @@ public final class HttpApi implements HttpHandler {
     private final EventsEndpoint eventsEndpoint;
     private final IcebergCatalog icebergCatalog;
     private final MemoryPool queryMemory;
+    private final AtomicInteger activeRequestCount = new AtomicInteger();
 
     /** The largest request and the largest result of {@code /v1/query}. */
     public record Limits(int maxRequestBytes, int maxResultBytes) {}
@@ -49,8 +51,13 @@ public final class HttpApi implements HttpHandler {
         eventsEndpoint = new EventsEndpoint(services);
     }
 
+    public boolean hasActiveRequest() {
+        return activeRequestCount.get() > 0;
+    }
+
     @Override
     public void handle(HttpExchange exchange) throws IOException {
+        activeRequestCount.incrementAndGet();
         try (exchange;
                 MemoryBudget resultBudget = queryMemory.createBudget()) {
             HttpReply reply;
@@ -60,6 +67,8 @@ public final class HttpApi implements HttpHandler {
                 reply = handleError(exchange, SonmarException.from(e));
             }
             reply.sendTo(exchange);
+        } finally {
+            activeRequestCount.decrementAndGet();
         }
     }
 

@@ -18,10 +18,7 @@ class GatewayStopTest {
                 SqlClient client = new SqlClient(cluster.openConnection())) {
             FutureTask<Integer> statement = new FutureTask<>(() -> client.execute("SELECT pg_sleep(600)"));
             Thread.startVirtualThread(statement);
-            await().atMost(Duration.ofMinutes(1))
-                    .until(() -> cluster.queryRows("SELECT 1 FROM sonmar.queries WHERE query LIKE 'SELECT pg_sleep%'")
-                                    .size()
-                            == 1);
+            waitForSleepingStatement(cluster);
 
             Thread stop = Thread.startVirtualThread(() -> cluster.getProcesses().stopNode(TestCluster.FIRST_GATEWAY));
             int status = 200;
@@ -33,6 +30,30 @@ class GatewayStopTest {
             assertThat(statement).isNotDone();
             stop.join();
         }
+    }
+
+    @Test
+    void stoppingGatewayWaitsForAnHttpStatement() throws Exception {
+        try (TestCluster cluster = TestCluster.start()) {
+            FutureTask<?> request = new FutureTask<>(() ->
+                    cluster.sendPost(TestCluster.FIRST_GATEWAY, "/v1/query", "{\"sql\": \"SELECT pg_sleep(600)\"}"));
+            Thread client = Thread.startVirtualThread(request);
+            waitForSleepingStatement(cluster);
+
+            long startNanos = System.nanoTime();
+            Thread stop = Thread.startVirtualThread(() -> cluster.getProcesses().stopNode(TestCluster.FIRST_GATEWAY));
+            client.join();
+
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofSeconds(2));
+            stop.join();
+        }
+    }
+
+    private static void waitForSleepingStatement(TestCluster cluster) {
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> cluster.queryRows("SELECT 1 FROM sonmar.queries WHERE query LIKE 'SELECT pg_sleep%'")
+                                .size()
+                        == 1);
     }
 
     private static int getHealthStatus(TestCluster cluster) throws InterruptedException {
