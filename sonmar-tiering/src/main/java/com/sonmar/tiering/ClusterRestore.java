@@ -148,8 +148,9 @@ public final class ClusterRestore {
                 new RestoredRegisters(store, listing, log, catalog).selectRegisters(isIdle, report);
         restored = restored.withCut(new CatalogBackup.LogCut(recovered.endPositions(), registers, needsDisks()));
 
-        report.accept("Copying the offloaded log to %s; if you have to repeat this restore, delete that afterwards."
-                .formatted(store.toLocation(cluster.getObjectPrefix() + "/")));
+        report.accept(
+                "Copying the offloaded log to %s; delete that only if this restore fails, or if you undo it by another."
+                        .formatted(store.toLocation(cluster.getObjectPrefix() + "/")));
         // The backup makes the new log a source of later restores, so everything that those read precedes it.
         log.copySegments(new OffloadStore(store, cluster));
         disks.addLogId(cluster.logId());
