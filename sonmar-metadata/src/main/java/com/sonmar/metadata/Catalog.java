@@ -212,7 +212,7 @@ public final class Catalog {
     public RelationAccess getAccess(long relationId) {
         return objectsById.get(RelationAccess.toObjectId(relationId)) instanceof RelationAccess access
                 ? access
-                : new RelationAccess(relationId, CatalogObject.Account.ADMIN_ID, Set.of(), List.of());
+                : new RelationAccess(relationId, CatalogObject.Account.ADMIN_ID, Set.of(), List.of(), null);
     }
 
     public List<RelationAccess> listStoredAccesses() {
@@ -227,6 +227,12 @@ public final class Catalog {
 
     public Optional<Schema> findSchema(String name) {
         return Optional.ofNullable(name.equals(Schema.PUBLIC.name()) ? Schema.PUBLIC : schemasByName.get(name));
+    }
+
+    public Optional<Schema> findSchema(long schemaId) {
+        return schemaId == Schema.PUBLIC.id()
+                ? Optional.of(Schema.PUBLIC)
+                : objectsById.get(schemaId) instanceof Schema schema ? Optional.of(schema) : Optional.empty();
     }
 
     /** Returns the schema, or throws SQLSTATE 3F000. */

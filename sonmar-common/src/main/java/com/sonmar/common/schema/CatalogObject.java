@@ -161,10 +161,16 @@ public sealed interface CatalogObject {
 
     /**
      * The owner, options and row policies of a table or view. A relation without this object belongs to the built-in user. That of a table
-     * with row security outlasts the table while a grant does, since older cuts still read it; its {@code ownerId} then has no effect.
+     * with row security or a {@code schemaId} outlasts the table while a grant does, since older cuts still read it; its {@code ownerId} then has no effect.
+     *
+     * @param schemaId the schema to which a table was last moved; null if it was not, or only by release 0.4.0
      */
-    record RelationAccess(long relationId, long ownerId, Set<AccessOption> options, List<RowPolicy> policies)
-            implements CatalogObject {
+    record RelationAccess(
+            long relationId,
+            long ownerId,
+            Set<AccessOption> options,
+            List<RowPolicy> policies,
+            @Nullable Long schemaId) implements CatalogObject {
         private static final long FIRST_OBJECT_ID = -(1L << 62);
 
         public static long toObjectId(long relationId) {
@@ -177,7 +183,11 @@ public sealed interface CatalogObject {
         }
 
         public RelationAccess withOwner(long newOwnerId) {
-            return new RelationAccess(relationId, newOwnerId, options, policies);
+            return new RelationAccess(relationId, newOwnerId, options, policies, schemaId);
+        }
+
+        public RelationAccess withSchema(long newSchemaId) {
+            return new RelationAccess(relationId, ownerId, options, policies, newSchemaId);
         }
 
         /** Sets or clears each option that is a key of {@code changes}. */
@@ -185,11 +195,11 @@ public sealed interface CatalogObject {
             Set<AccessOption> newOptions = Arrays.stream(AccessOption.values())
                     .filter(option -> changes.getOrDefault(option, options.contains(option)))
                     .collect(Collectors.toSet());
-            return new RelationAccess(relationId, ownerId, newOptions, policies);
+            return new RelationAccess(relationId, ownerId, newOptions, policies, schemaId);
         }
 
         public RelationAccess withPolicies(List<RowPolicy> newPolicies) {
-            return new RelationAccess(relationId, ownerId, options, List.copyOf(newPolicies));
+            return new RelationAccess(relationId, ownerId, options, List.copyOf(newPolicies), schemaId);
         }
     }
 

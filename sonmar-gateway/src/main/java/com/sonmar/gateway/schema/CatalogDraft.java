@@ -133,20 +133,20 @@ final class CatalogDraft {
             replaceDefaults(relationId, Map.of());
         }
         RelationAccess access = catalog.getAccess(relationId);
-        if (!access.equals(Catalog.EMPTY.getAccess(relationId))
-                && !access.options().contains(AccessOption.ROW_SECURITY)) {
+        boolean restrictsOldCuts = access.options().contains(AccessOption.ROW_SECURITY) || access.schemaId() != null;
+        if (!access.equals(Catalog.EMPTY.getAccess(relationId)) && !restrictsOldCuts) {
             applyEdit(CatalogEdit.forRemoval(access.id()));
         }
         if (catalog.findTable(relationId).isPresent()
                 || catalog.findView(relationId).isPresent()) {
             applyEdit(CatalogEdit.forRemoval(relationId));
         }
-        if (access.options().contains(AccessOption.ROW_SECURITY)) {
+        if (restrictsOldCuts) {
             removeUnusedAccesses();
         }
     }
 
-    /** The policies of a dropped table restrict only its grantees, and it cannot get a new one. */
+    /** The policies and the schema of a dropped table restrict only its grantees, and it cannot get a new one. */
     private void removeUnusedAccesses() {
         for (RelationAccess access : catalog.listStoredAccesses()) {
             long id = access.relationId();

@@ -245,7 +245,18 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
                 draft.applyEdit(CatalogEdit.forObject(alterView(view, action)));
             } else {
                 alterTable(draft.getCatalog().getTable(id).definition(), action);
+                recordMove(id, alter.name());
             }
+        }
+    }
+
+    /** The new schema restricts older cuts also after the table is dropped, which only removes objects and so cannot record it. */
+    private void recordMove(long tableId, String formerName) {
+        Catalog catalog = draft.getCatalog();
+        Schema schema =
+                catalog.getSchemaOf(catalog.getTable(tableId).definition().name());
+        if (!schema.equals(catalog.getSchemaOf(formerName))) {
+            draft.applyEdit(CatalogEdit.forObject(catalog.getAccess(tableId).withSchema(schema.id())));
         }
     }
 

@@ -20,7 +20,7 @@ public record AccountEdits(Permissions permissions, CatalogStore catalogStore) {
             case AccountStatement.SetSchemaOwner change -> new OwnerEditor(draft).setSchemaOwner(change);
             case AccountStatement.ReassignOwned reassign -> new OwnerEditor(draft).reassignOwned(reassign);
             case AccountStatement.ChangeRelation change ->
-                new PolicyEditor(draft, tables, timeZone).applyStatement(change);
+                new PolicyEditor(draft, catalogStore, tables, timeZone).applyStatement(change);
         }
         List<CatalogEdit> edits = draft.listEdits();
         return edits.isEmpty() ? List.of(CatalogEdit.NONE) : edits;

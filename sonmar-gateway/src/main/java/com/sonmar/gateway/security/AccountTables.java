@@ -2,6 +2,7 @@ package com.sonmar.gateway.security;
 
 import com.google.common.collect.Streams;
 import com.sonmar.common.schema.CatalogObject.Account;
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.Privilege;
 import com.sonmar.common.type.DataType;
@@ -11,6 +12,7 @@ import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.TableEntry;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,15 @@ public final class AccountTables {
                         catalog.getViews().stream().map(view -> Map.entry(view.id(), view.name())),
                         droppedTables.stream().map(table -> Map.entry(table.id(), table.name())))
                 .toList();
+        // No other catalog has the grants on a dropped column, or on a column of a dropped table.
+        Map<TableDefinition, List<Column>> droppedColumnsByTable = new LinkedHashMap<>();
+        droppedTables.forEach(table -> droppedColumnsByTable.put(table, table.columns()));
+        for (TableEntry entry : catalog.getTables()) {
+            List<Column> columns = DroppedTables.listGrantedColumns(entry.definition(), catalog, catalogStore);
+            if (!columns.isEmpty()) {
+                droppedColumnsByTable.put(entry.definition(), columns);
+            }
+        }
         Set<GrantRow> rows = new LinkedHashSet<>();
         for (Account account : catalog.getAccounts()) {
             for (Map.Entry<Long, String> relation : relations) {
@@ -54,14 +65,15 @@ public final class AccountTables {
                                 privilege.name(),
                                 catalog.findRelationName(relation.getKey()).isEmpty())));
             }
-            // No other catalog has the column grants on a dropped table.
-            for (TableDefinition table : droppedTables) {
-                Set<Integer> columnIds = account.columnGrants().getOrDefault(table.id(), Set.of());
-                table.columns().stream()
-                        .filter(column -> columnIds.contains(column.id()))
-                        .forEach(column -> rows.add(
-                                new GrantRow(account.name(), table.name(), "READ (" + column.name() + ")", true)));
-            }
+            droppedColumnsByTable.forEach((table, columns) -> columns.stream()
+                    .filter(column -> account.columnGrants()
+                            .getOrDefault(table.id(), Set.of())
+                            .contains(column.id()))
+                    .forEach(column -> rows.add(new GrantRow(
+                            account.name(),
+                            table.name(),
+                            "READ (" + column.name() + ")",
+                            catalog.findTable(table.id()).isEmpty()))));
         }
         return List.copyOf(rows);
     }

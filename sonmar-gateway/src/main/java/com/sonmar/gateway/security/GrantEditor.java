@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Checks and applies GRANT, REVOKE and ALTER DEFAULT PRIVILEGES. */
 record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
@@ -42,7 +43,7 @@ record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
                         name -> schemas.contains(catalog.getSchemaOf(name)));
             }
             case AccountStatement.Schemas(List<String> names) ->
-                names.forEach(name -> changeSchemaGrants(change, catalog.getSchema(name)));
+                names.forEach(name -> changeSchemaGrants(change, name));
             case AccountStatement.Database _ -> {
                 draft.getPermissions().checkSuperuser();
                 changeGrants(change, Schema.DATABASE_ID, Set.of());
@@ -99,16 +100,7 @@ record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
                     || droppedTables.stream().map(TableDefinition::name).noneMatch(name::equals)) {
                 long id = catalog.getRelationId(name);
                 draft.getPermissions().checkRelationPrivilege(id, name, Privilege.ADMIN);
-                List<Column> columns = catalog.findView(id)
-                        .map(View::columns)
-                        .orElseGet(() -> catalog.getTable(id).definition().columns());
-                changeGrants(
-                        change,
-                        id,
-                        change.columnNames().stream()
-                                .map(column -> columns.get(TableAlterations.getColumnIndex(name, columns, column))
-                                        .id())
-                                .collect(Collectors.toSet()));
+                changeGrants(change, id, resolveColumns(change, id, name));
             }
         }
         for (TableDefinition table : droppedTables) {
@@ -116,17 +108,47 @@ record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
             if (catalog.findTable(table.name()).isEmpty()) {
                 draft.getPermissions().checkPrivilege(table, Privilege.ADMIN);
             }
-            changeGrants(
-                    change,
-                    table.id(),
-                    table.columns().stream()
-                            .filter(column -> change.columnNames().contains(column.name()))
-                            .map(Column::id)
-                            .collect(Collectors.toSet()));
+            changeGrants(change, table.id(), selectColumnIds(change, table.columns()));
         }
     }
 
-    private void changeSchemaGrants(ChangeGrants change, Schema schema) {
+    /** A REVOKE also covers a table's dropped columns of the same names. */
+    private Set<Integer> resolveColumns(ChangeGrants change, long relationId, String relationName) {
+        Catalog catalog = draft.getCatalog();
+        List<Column> columns = catalog.findView(relationId)
+                .map(View::columns)
+                .orElseGet(() -> catalog.getTable(relationId).definition().columns());
+        List<Column> droppedColumns = catalog.findTable(relationId)
+                .filter(_ -> !change.isGrant() && !change.columnNames().isEmpty())
+                .map(table -> DroppedTables.listGrantedColumns(table.definition(), catalog, catalogStore))
+                .orElse(List.of());
+        List<Column> allColumns =
+                Stream.concat(columns.stream(), droppedColumns.stream()).toList();
+        change.columnNames().forEach(name -> TableAlterations.getColumnIndex(relationName, allColumns, name));
+        return selectColumnIds(change, allColumns);
+    }
+
+    private static Set<Integer> selectColumnIds(ChangeGrants change, List<Column> columns) {
+        return columns.stream()
+                .filter(column -> change.columnNames().contains(column.name()))
+                .map(Column::id)
+                .collect(Collectors.toSet());
+    }
+
+    /** A REVOKE also covers the dropped schemas of that name, as the owner of the existing one or else as a superuser. */
+    private void changeSchemaGrants(ChangeGrants change, String name) {
+        Catalog catalog = draft.getCatalog();
+        List<Long> droppedIds =
+                change.isGrant() ? List.of() : DroppedTables.listGrantedSchemaIds(name, catalog, catalogStore);
+        if (droppedIds.isEmpty() || catalog.findSchema(name).isPresent()) {
+            changeExistingSchemaGrants(change, catalog.getSchema(name));
+        } else {
+            draft.getPermissions().checkSuperuser();
+        }
+        droppedIds.forEach(id -> changeGrants(change, id, Set.of()));
+    }
+
+    private void changeExistingSchemaGrants(ChangeGrants change, Schema schema) {
         draft.getPermissions().checkOwner(schema.ownerId(), "schema " + schema.name());
         if (!change.isGrant()
                 && schema.equals(Schema.PUBLIC)

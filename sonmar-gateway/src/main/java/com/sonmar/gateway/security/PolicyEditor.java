@@ -4,10 +4,12 @@ import com.google.common.collect.Maps;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.common.schema.CatalogObject.RelationAccess;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.AccessOption;
 import com.sonmar.common.security.RowPolicy;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
+import com.sonmar.metadata.CatalogStore;
 import com.sonmar.sql.Policies;
 import com.sonmar.sql.statement.AccountStatement;
 import com.sonmar.sql.statement.TableLookup;
@@ -18,7 +20,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Checks and applies the changes that only a relation's owner may make: those of its policies, its options and its owner. */
-record PolicyEditor(AccessDraft draft, TableLookup tables, String timeZone) {
+record PolicyEditor(AccessDraft draft, CatalogStore catalogStore, TableLookup tables, String timeZone) {
     void applyStatement(AccountStatement.ChangeRelation change) {
         Catalog catalog = draft.getCatalog();
         String name = change.relationName();
@@ -57,6 +59,7 @@ record PolicyEditor(AccessDraft draft, TableLookup tables, String timeZone) {
             }
             case AccountStatement.AlterPolicy alter -> {
                 RowPolicy policy = removePolicy(policies, alter.name(), name);
+                removePolicyOfDroppedTables(alter.name(), name);
                 policies.put(
                         alter.name(),
                         new RowPolicy(
@@ -70,9 +73,29 @@ record PolicyEditor(AccessDraft draft, TableLookup tables, String timeZone) {
                 if (!change.ifExists() || policies.containsKey(drop.name())) {
                     removePolicy(policies, drop.name(), name);
                 }
+                removePolicyOfDroppedTables(drop.name(), name);
             }
         }
         draft.addEdit(CatalogEdit.forObject(access.withPolicies(List.copyOf(policies.values()))));
+    }
+
+    /** Older cuts still read the dropped tables of that name. A restrictive policy stays, since its removal would admit rows of another owner's table. */
+    private void removePolicyOfDroppedTables(String policyName, String tableName) {
+        Catalog catalog = draft.getCatalog();
+        List<Long> tableIds = DroppedTables.listGrantedTables(catalog, catalogStore).stream()
+                .filter(table -> table.name().equals(tableName))
+                .map(TableDefinition::id)
+                .distinct()
+                .toList();
+        for (long tableId : tableIds) {
+            RelationAccess access = catalog.getAccess(tableId);
+            List<RowPolicy> remainingPolicies = access.policies().stream()
+                    .filter(policy -> !policy.permissive() || !policy.name().equals(policyName))
+                    .toList();
+            if (!remainingPolicies.equals(access.policies())) {
+                draft.addEdit(CatalogEdit.forObject(access.withPolicies(remainingPolicies)));
+            }
+        }
     }
 
     private RowPolicy.Condition defineCondition(String tableName, String sql) {

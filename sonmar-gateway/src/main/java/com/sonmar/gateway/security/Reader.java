@@ -13,6 +13,7 @@ import com.sonmar.common.security.RowPolicy;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.sql.statement.ReadAccess;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -107,7 +108,7 @@ public record Reader(Permissions permissions, boolean rejectsPolicies, boolean h
                 && canUseSchema(relationId, permissions, permissions.catalog());
     }
 
-    /** A dropped relation needs the schema that it has in {@code definitions}. If that is dropped too, its ownership has ended. */
+    /** A dropped relation needs the schema to which it was last moved, or else that in {@code definitions}. If that is dropped too, its ownership has ended. */
     private static boolean canUseSchema(long relationId, Permissions rights, Catalog definitions) {
         Catalog latest = rights.catalog();
         if (latest.findRelationName(relationId).orElse(null) instanceof String name) {
@@ -115,9 +116,9 @@ public record Reader(Permissions permissions, boolean rejectsPolicies, boolean h
         }
         Schema former =
                 definitions.getSchemaOf(definitions.findRelationName(relationId).orElse(""));
-        Schema schema = latest.findSchema(former.name())
-                .filter(current -> current.id() == former.id())
-                .orElseGet(() -> new Schema(former.id(), former.name(), Account.ADMIN_ID));
+        long schemaId = Objects.requireNonNullElse(latest.getAccess(relationId).schemaId(), former.id());
+        Schema schema =
+                latest.findSchema(schemaId).orElseGet(() -> new Schema(schemaId, former.name(), Account.ADMIN_ID));
         return rights.hasSchemaPrivilege(schema, Privilege.USAGE);
     }
 }

@@ -47,7 +47,7 @@ record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog, 
                         case SessionValue.PolicySubquery(PlanNode plan, long _) -> evaluatePolicySubquery(plan, values);
                         case SessionValue.PolicyCatalogMap(CatalogMap map) ->
                             session.getServices().postgresCatalog().readMap(map, toFreshContext(), _ -> true);
-                        case SessionValue.RoleCatalogMap(CatalogMap map, Expression roleName, boolean isInPolicy) -> {
+                        case SessionValue.RoleCatalogMap(CatalogMap map, Expression roleName, boolean isLatest) -> {
                             Value name = roleName instanceof Expression.Parameter parameter
                                     ? values.get(parameter.index())
                                     : ((Expression.Constant) roleName).value();
@@ -55,7 +55,7 @@ record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog, 
                                     .postgresCatalog()
                                     .readMap(
                                             map,
-                                            isInPolicy ? toFreshContext() : this,
+                                            isLatest ? toFreshContext() : this,
                                             role -> ByteString.ofUtf8(role.name())
                                                     .equals(name.object()));
                         }
@@ -76,8 +76,8 @@ record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog, 
         return new PolicySubqueries(session).evaluatePlan(fresh.bindPlan(plan, values), fresh);
     }
 
-    /** Returns the context in which a policy reads tables and catalogs. */
-    private StatementContext toFreshContext() {
+    @Override
+    public StatementContext toFreshContext() {
         return isFresh ? this : createInTransaction(session, session.getCuts().getSharedCut());
     }
 

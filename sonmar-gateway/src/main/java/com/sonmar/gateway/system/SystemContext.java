@@ -17,6 +17,9 @@ public interface SystemContext {
     /** Counts {@code byteCount} more bytes of computed rows until the statement has run, or throws SQLSTATE 53200. */
     void reserveBytes(long byteCount);
 
+    /** Returns the context in which a policy, or a view that hides rows, reads the latest state. */
+    SystemContext toFreshContext();
+
     User getUser();
 
     /** Returns the user's permissions, which are not those of an old cut. */

@@ -4,6 +4,7 @@ import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.sql.statement.SessionValue;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -48,11 +49,13 @@ public final class SystemTables {
             PlanNode plan,
             IntPredicate isNeeded,
             SystemContext context,
-            Map<String, Function<IntPredicate, PlanNode>> rowsByName) {
+            Map<PlanNode, Function<IntPredicate, PlanNode>> rowsByRead) {
         SystemTable<?> table = findReadTable(plan);
         if (table != null) {
-            return rowsByName
-                    .computeIfAbsent(table.getQualifiedName(), _ -> table.readRows(context))
+            boolean readsLatest =
+                    ((PlanNode.TableFunction) plan).arguments().equals(SessionValue.LATEST_CATALOG_ARGUMENTS);
+            return rowsByRead
+                    .computeIfAbsent(plan, _ -> table.readRows(readsLatest ? context.toFreshContext() : context))
                     .apply(isNeeded);
         }
         IntPredicate isInputNeeded = switch (plan) {
@@ -61,7 +64,7 @@ public final class SystemTables {
             default -> _ -> true;
         };
         return Plans.rewriteNode(
-                plan, input -> inlineRows(input, isInputNeeded, context, rowsByName), UnaryOperator.identity());
+                plan, input -> inlineRows(input, isInputNeeded, context, rowsByRead), UnaryOperator.identity());
     }
 
     private static boolean readsColumn(List<Expression> expressions, int column) {

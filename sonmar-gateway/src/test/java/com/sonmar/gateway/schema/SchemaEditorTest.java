@@ -56,8 +56,8 @@ class SchemaEditorTest {
     void keepsThePoliciesOfADroppedTableOnlyWhileItHasAGrant() {
         for (long id = 1; id <= 3; id++) {
             createTable(id, "t" + id);
-            draft.applyEdit(
-                    CatalogEdit.forObject(new RelationAccess(id, 10, Set.of(AccessOption.ROW_SECURITY), List.of())));
+            draft.applyEdit(CatalogEdit.forObject(
+                    new RelationAccess(id, 10, Set.of(AccessOption.ROW_SECURITY), List.of(), null)));
         }
         draft.applyEdit(CatalogEdit.forObject(new Account(10, "ann", null, false, Map.of(1L, Set.of(Privilege.READ)))));
 

@@ -40,7 +40,7 @@ public final class LiteralSlots {
                         parameters.sessionValues().stream()
                                 .map(value -> value instanceof SessionValue.RoleCatalogMap role
                                         ? new SessionValue.RoleCatalogMap(
-                                                role.map(), bindLiterals(role.roleName(), shape), role.isInPolicy())
+                                                role.map(), bindLiterals(role.roleName(), shape), role.isLatest())
                                         : value)
                                 .toList());
     }

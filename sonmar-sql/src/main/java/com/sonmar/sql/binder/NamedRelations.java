@@ -15,6 +15,7 @@ import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.ReadAccess;
+import com.sonmar.sql.statement.SessionValue;
 import com.sonmar.sql.statement.TableLookup;
 import com.sonmar.sql.syntax.Alias;
 import com.sonmar.sql.syntax.FromItem.TableReference;
@@ -57,6 +58,9 @@ final class NamedRelations {
     private final Set<Long> policyTableIds = new HashSet<>();
 
     private boolean isPolicyText;
+
+    /** Whether the text that is being bound is within a view that may hide rows from the user, at a cut that the client has chosen. */
+    private boolean isInHidingView;
 
     /** Gives the release that stored the text that is being bound, if its sources lack a system table that it reads. */
     private Supplier<EarlierRelease> earlierRelease = () -> EarlierRelease.V0_4;
@@ -104,10 +108,13 @@ final class NamedRelations {
         readerId = access.sourceReaderId();
         View outerMaterializedView = materializedView;
         materializedView = view.summary() == null || omitsWholeRows ? null : view;
+        boolean isOuterHidingView = isInHidingView;
+        isInHidingView |= access.hasToken();
         BoundQuery query;
         try {
             query = bindStoredView(context, view, null);
         } finally {
+            isInHidingView = isOuterHidingView;
             readerId = outerReaderId;
             materializedView = outerMaterializedView;
         }
@@ -129,7 +136,9 @@ final class NamedRelations {
         String systemName = toSystemName(reference).toString();
         List<Column> columns = tables.findSystemTable(systemName).orElseThrow();
         PlanNode plan = new PlanNode.TableFunction(
-                systemName, List.of(), columns.stream().map(Column::type).toList());
+                systemName,
+                isInHidingView ? SessionValue.LATEST_CATALOG_ARGUMENTS : List.of(),
+                columns.stream().map(Column::type).toList());
         BoundQuery table = BoundQuery.of(context.getRelations().createLeaf(plan), getNames(columns));
         if (!isTextStored()) {
             return table;
@@ -355,6 +364,11 @@ final class NamedRelations {
     /** Returns whether the text that is being bound is a policy's, or one that a policy reads. It has the latest tables and catalogs. */
     boolean isInPolicy() {
         return !policyTableIds.isEmpty();
+    }
+
+    /** Returns whether the text that is being bound reads roles and other catalogs at a fresh cut, so that an old cut gives no access. */
+    boolean readsLatestCatalogs() {
+        return isInPolicy() || isInHidingView;
     }
 
     /** Returns the current, qualified name of the relation that a {@code regclass} literal denotes, or else the literal. */

@@ -95,11 +95,11 @@ final class SqlFunctions {
     }
 
     Expression createLookup(Expression key, CatalogMap map) {
-        boolean isInPolicy = context.getNamedRelations().isInPolicy();
-        SessionValue entries = isInPolicy ? new SessionValue.PolicyCatalogMap(map) : map;
+        boolean isLatest = context.getNamedRelations().readsLatestCatalogs();
+        SessionValue entries = isLatest ? new SessionValue.PolicyCatalogMap(map) : map;
         if (map.isKeyedByRole()
                 && findFixedText(requireNonNull(currentArguments).getFirst()) instanceof Expression roleName) {
-            entries = new SessionValue.RoleCatalogMap(map, roleName, isInPolicy);
+            entries = new SessionValue.RoleCatalogMap(map, roleName, isLatest);
         }
         return context.getCoercions()
                 .createCall(

@@ -1,7 +1,9 @@
 package com.sonmar.sql.statement;
 
+import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expression;
+import java.util.List;
 
 /** A value that the session supplies on each execution. */
 public sealed interface SessionValue
@@ -13,6 +15,9 @@ public sealed interface SessionValue
                 SessionValue.RoleCatalogMap,
                 SessionValue.WriteNonce,
                 CatalogMap {
+    /** The arguments of a system table's function that is read at a fresh cut. Any other has none. */
+    List<Expression> LATEST_CATALOG_ARGUMENTS = List.of(new Expression.Constant(Value.ofText("latest")));
+
     /** {@code pg_backend_pid()}, as an integer. */
     record BackendProcessId() implements SessionValue {}
 
@@ -29,7 +34,7 @@ public sealed interface SessionValue
      */
     record PolicySubquery(PlanNode plan, long readerId) implements SessionValue {}
 
-    /** {@code map} at a fresh cut, for a row policy. */
+    /** {@code map} at a fresh cut, for a row policy or a view that hides rows. */
     record PolicyCatalogMap(CatalogMap map) implements SessionValue {}
 
     /**
@@ -37,7 +42,7 @@ public sealed interface SessionValue
      *
      * @param roleName a constant, or a parameter before this one
      */
-    record RoleCatalogMap(CatalogMap map, Expression roleName, boolean isInPolicy) implements SessionValue {}
+    record RoleCatalogMap(CatalogMap map, Expression roleName, boolean isLatest) implements SessionValue {}
 
     /** A random text for each execution of a write. A query has none, since its rerun must return the same rows. */
     record WriteNonce() implements SessionValue {}
