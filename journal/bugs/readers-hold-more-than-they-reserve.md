@@ -7,7 +7,7 @@
 - **Cause:** A reader reserved at most 4 MiB for its input, and nothing before its first row. The search for a CSV header split a whole line, and a JSON array became one string for each element, without a limit.
   Binary `COPY` allocated twice a field's declared length. An array was reserved only after its row, and then as at most 2 MiB. Headers, names and the dictionaries of string columns were in no estimate.
 - **Fix:** Every text or binary reader reserves six times its longest row as that arrives, and its fixed buffers in an account of their own, where further loads wait. In the pool of writes, idle loads would have blocked all others.
-  The header search splits lazily, an array's text has the limit of a row, and a request's headers take at most 32 KiB. The names of statements and portals count.
+  The header search splits lazily, an array's text has the limit of a row, and a request's headers take at most 32 KiB. The names of statements and portals count, and so does an Arrow schema.
   An array's elements are counted and reserved before it is parsed, and a row with more than fit in 8 MiB is refused then. A Kafka task reserves once, before it decodes, so it assumes the most elements that its records can have.
 - **Cost:** Loads of long rows or of many string columns, and Kafka tasks of a table with an array column, wait for each other sooner. The JDK's server closes a connection whose headers are too long, without a status.
 - **Test:** `UploadHeapTest.servesConcurrentUploadsOfLongLines` and `limitsTheSizeOfHeaders`, `SessionHeapTest`, `CsvReaderTest`, `KafkaMemoryTest.longArraysOfManyTasksLoad`.

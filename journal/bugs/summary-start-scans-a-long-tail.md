@@ -19,4 +19,4 @@ We rejected a cube of the whole window, since a day of dense history has 100 tim
 
 **Cost.** In a long tail, a new view reads its cells two or three times, and the first one of a shape waits for a scan of the tail's history. The gateway still scans for a keyed table, for a shape without a cube, and where the late rows are lost too.
 
-**Test.** `LongTailSummaryTest`, on processes, and `LongTailChangesTest.keepsTheLateRowsOfASmallSetAndReportsTheDiscardedTimes`.
+**Test.** `LongTailSummaryTest`, on processes, where the scans for a keyed table and for a shape without a cube are expected failures; and `LongTailChangesTest.keepsTheLateRowsOfASmallSetAndReportsTheDiscardedTimes`.

@@ -37,6 +37,11 @@ final class ArrowRowReader implements RowReader {
     private static final int PREFIX_BYTES = 8;
     private static final int MAX_METADATA_BYTES = 16 << 20;
 
+    private static final int MAX_UNRESERVED_METADATA_BYTES = 16 << 10;
+    /** A message's metadata, and the fields and strings that are parsed from it. */
+    private static final long HEAP_BYTES_PER_METADATA_BYTE = 6;
+
+    private final LongConsumer reserveMemory;
     private final BufferedInputStream input;
     private final RowAssembler assembler;
     private final ArrowConverters converters;
@@ -47,15 +52,17 @@ final class ArrowRowReader implements RowReader {
     private int batchRowCount;
     private int nextRow;
     private long reservedBytes;
+    private int coveredMetadataBytes = MAX_UNRESERVED_METADATA_BYTES;
 
     ArrowRowReader(InputStream input, RowAssembler assembler, SqlTimeZone timeZone, LongConsumer reserveMemory) {
         this.input = new BufferedInputStream(input);
         this.assembler = assembler;
+        this.reserveMemory = reserveMemory;
         this.converters = new ArrowConverters(assembler, timeZone);
         AllocationListener listener = new AllocationListener() {
             @Override
             public void onPreAllocation(long size) {
-                reservePeak(size, reserveMemory);
+                reservePeak(size);
             }
         };
         this.allocator = new RootAllocator(listener, Long.MAX_VALUE);
@@ -95,7 +102,7 @@ final class ArrowRowReader implements RowReader {
         }
     }
 
-    private void reservePeak(long size, LongConsumer reserveMemory) {
+    private void reservePeak(long size) {
         long peakBytes = Math.addExact(allocator.getAllocatedMemory(), size);
         if (peakBytes > reservedBytes) {
             reserveMemory.accept(peakBytes - reservedBytes);
@@ -118,6 +125,10 @@ final class ArrowRowReader implements RowReader {
         }
         if (length == 0 && prefix.hasRemaining()) {
             throw SqlState.INVALID_BINARY_REPRESENTATION.toException("data follows the end of the Arrow IPC stream");
+        }
+        if (length > coveredMetadataBytes) {
+            reserveMemory.accept(HEAP_BYTES_PER_METADATA_BYTE * (length - coveredMetadataBytes));
+            coveredMetadataBytes = length;
         }
     }
 

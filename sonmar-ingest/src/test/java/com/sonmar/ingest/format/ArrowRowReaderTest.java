@@ -15,10 +15,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.BigIntVector;
@@ -210,5 +212,22 @@ class ArrowRowReaderTest {
             writer.writeBatch();
         }
         return output.toByteArray();
+    }
+
+    /** The stream ends after the length of its first message. */
+    @Test
+    void reservesASchemaBeforeItIsRead() throws IOException {
+        int schemaBytes = 8 << 20;
+        byte[] prefix = ByteBuffer.allocate(2 * Integer.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(-1)
+                .putInt(schemaBytes)
+                .array();
+        AtomicLong reservedBytes = new AtomicLong();
+        try (RowReader reader = RowReader.open(
+                ARROW, new ByteArrayInputStream(prefix), ReaderFixture.TABLE, "UTC", reservedBytes::addAndGet)) {
+            assertThatThrownBy(reader::readNext).hasMessageContaining("truncated");
+        }
+        assertThat(reservedBytes).hasValueGreaterThan(schemaBytes);
     }
 }
