@@ -88,14 +88,7 @@ public final class ErasureWriter {
         List<RowLocator.Match> matches = locator.findMatches(snapshot);
         long rowCount =
                 matches.stream().mapToLong(RowLocator.Match::getRowCount).sum();
-        if (rowCount != request.rows().getRowCount()) {
-            throw new ErasureConflictException(
-                    head.definition().name(),
-                    "a concurrent commit has deleted or updated %d of the %d selected rows"
-                            .formatted(
-                                    request.rows().getRowCount() - rowCount,
-                                    request.rows().getRowCount()));
-        }
+        checkRowsPresent(head, rowCount);
         boolean removesWholeFile = matches.stream().anyMatch(match -> match.rows() == null);
         if (rowFiles == null && !removesWholeFile && rowCount <= MAX_COPIED_ROW_COUNT) {
             rowFiles = locator.copyRows(head.definition(), matches, archive.getStore(), locations);
@@ -106,6 +99,16 @@ public final class ErasureWriter {
     /** Returns the written snapshot, if {@code head} has its parent. */
     public Optional<ArchivePointer> findPointer(TableEntry head) {
         return Optional.ofNullable(newPointer).filter(_ -> Objects.equals(head.archive(), parentPointer));
+    }
+
+    private void checkRowsPresent(TableEntry head, long matchedRowCount) {
+        long selectedRowCount = request.rows().getRowCount();
+        if (matchedRowCount != selectedRowCount) {
+            throw new ErasureConflictException(
+                    head.definition().name(),
+                    "a concurrent commit has deleted or updated %d of the %d selected rows"
+                            .formatted(selectedRowCount - matchedRowCount, selectedRowCount));
+        }
     }
 
     /** Offsets restart after a TRUNCATE, and an import can reuse the identities of a source that was replaced. */

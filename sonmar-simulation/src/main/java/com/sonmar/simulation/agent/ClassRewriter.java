@@ -132,6 +132,7 @@ final class ClassRewriter implements ClassFileTransformer {
             new MethodRule("com/github/benmanes/caffeine/cache/Caffeine", "weakValues", 0, "keepStrongValues"),
             new MethodRule(SIGNING_KEY_CACHE, "get", 1, "bypassCache"),
             new MethodRule(SIGNING_KEY_CACHE, "add", 2, "bypassCache"),
+            new MethodRule(PRODUCT + "tiering/summary/SummaryMaintainer", "runOutsidePool", 1, "runUnreserved"),
             new MethodRule("java/net/InetAddress", "getAllByName0", 2, "rejectHostLookup"));
 
     private static final List<String> REWRITTEN_PREFIXES = Stream.of(

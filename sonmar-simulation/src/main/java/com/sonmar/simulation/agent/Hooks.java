@@ -1,5 +1,6 @@
 package com.sonmar.simulation.agent;
 
+import java.util.function.Supplier;
 import java.lang.ref.Cleaner;
 import java.time.Duration;
 import java.time.Instant;
@@ -143,6 +144,11 @@ public final class Hooks {
     /** Disables a static cache whose read-write lock would park a thread until another simulation releases it. */
     public static @Nullable Object bypassCache() {
         return null;
+    }
+
+    /** Omits a reservation so large that the simulations, which share one heap, would wait for each other. */
+    public static Object runUnreserved(Object receiver, Supplier<?> work) {
+        return work.get();
     }
 
     public static Object rejectHostLookup(String host) {

@@ -8,12 +8,14 @@ import com.sonmar.simulation.environment.Scheduler;
 import com.sonmar.simulation.system.SystemHistory.Kind;
 import com.sonmar.simulation.system.SystemHistory.Outcome;
 import com.sonmar.simulation.system.SystemHistory.Read;
+import com.sonmar.simulation.system.SystemHistory.Write;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -81,7 +83,7 @@ final class RecordingClient {
                 Tables.EVENTS,
                 List.of(source),
                 startNanos,
-                isDone ? Outcome.ACKNOWLEDGED : Outcome.UNKNOWN);
+                isDone ? Outcome.ACKNOWLEDGED : Outcome.UNKNOWN).outcome();
     }
 
     void recreateScratchTable() {
@@ -151,14 +153,20 @@ final class RecordingClient {
     }
 
     Outcome sendWrite(Kind kind, String table, List<Long> values, String sql, List<RoleHost> gateways) {
+        return sendWrite(kind, table, values, sql, gateways, _ -> {}).outcome();
+    }
+
+    /** Passes the command tag of each acknowledged attempt to {@code tagConsumer}. */
+    Write sendWrite(Kind kind, String table, List<Long> values, String sql, List<RoleHost> gateways, Consumer<String> tagConsumer) {
         Map<String, String> settings =
                 gateways.size() == 1 ? Map.of() : Map.of("sonmar.idempotency_key", "key-" + nextKeyNumber++);
         long startNanos = scheduler.getNanos();
         Outcome outcome = Outcome.REFUSED;
         for (RoleHost gateway : gateways) {
             boolean isSent = gateway.isStarted();
-            if (call(gateway, sql, startNanos, service -> service.execute(settings, sql))
-                    .isPresent()) {
+            Optional<String> tag = call(gateway, sql, startNanos, service -> service.execute(settings, sql));
+            if (tag.isPresent()) {
+                tagConsumer.accept(tag.get());
                 outcome = Outcome.ACKNOWLEDGED;
                 // A client that has lost the acknowledgement sends the statement again.
                 if (scheduler.drawChance(0.8)) {
@@ -178,9 +186,10 @@ final class RecordingClient {
                 || error.getState() == SqlState.CONNECTION_FAILURE;
     }
 
-    private Outcome recordWrite(Kind kind, String table, List<Long> values, long startNanos, Outcome outcome) {
-        history.writes.add(new SystemHistory.Write(kind, table, values, startNanos, scheduler.getNanos(), outcome));
-        return outcome;
+    private Write recordWrite(Kind kind, String table, List<Long> values, long startNanos, Outcome outcome) {
+        Write write = new Write(kind, table, values, startNanos, scheduler.getNanos(), outcome);
+        history.writes.add(write);
+        return write;
     }
 
     private void clearScratchTable(List<String> statements) {
@@ -207,7 +216,8 @@ final class RecordingClient {
         return read;
     }
 
-    private <T> Optional<T> call(
+    /** Runs {@code action} on a cut whose retention began at {@code cutNanos}, and records its failure. */
+    <T> Optional<T> call(
             RoleHost gateway, String description, long cutNanos, Function<SimulatedGateway, T> action) {
         long startNanos = scheduler.getNanos();
 

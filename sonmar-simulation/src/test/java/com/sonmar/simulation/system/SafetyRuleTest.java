@@ -1,5 +1,7 @@
 package com.sonmar.simulation.system;
 
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.log.CutPositions;
 import com.sonmar.logserver.replication.PeerProtocol;
 import com.sonmar.simulation.environment.SafetyRule;
@@ -21,6 +23,7 @@ import org.roaringbitmap.RoaringBitmap;
 class SafetyRuleTest {
     private static final Simulation LOG = new Simulation(LogSimulation::runSeed, 5000);
     private static final Simulation SYSTEM = new Simulation(SystemSimulation::runSeed, 200);
+    private static final Simulation ERASURES = new Simulation(SystemSimulation::runSeedWithErasures, 200);
 
     static Stream<SafetyRule> listLogRules() {
         return SafetyRule.selectRules(
@@ -156,8 +159,42 @@ class SafetyRuleTest {
                         "P2"));
     }
 
+    static Stream<SafetyRule> listErasureRules() {
+        return SafetyRule.selectRules(
+                new SafetyRule(
+                        "an erasure conflicts with another of its rows",
+                        ERASURES,
+                        "archive.erasure.ErasureWriter#checkRowsPresent",
+                        _ -> null,
+                        "P2"),
+                new SafetyRule(
+                        "an erasure is subtracted from a view",
+                        ERASURES,
+                        "incremental.view.ErasureDelta#aggregateRows",
+                        _ -> CacheResult.of(CacheOutcome.REFRESHED),
+                        "P2|P3"),
+                new SafetyRule(
+                        "an erasure invalidates its days of a summary",
+                        ERASURES,
+                        "archive.summary.SummaryIndex#listChangedTimes",
+                        _ -> Stream.empty(),
+                        "P2|P3"),
+                new SafetyRule(
+                        "a MERGE is applied to the row of a concurrent write",
+                        ERASURES,
+                        "ingest.mutation.KeyedMerge#evaluateKeys",
+                        _ -> null,
+                        "P1|P2"),
+                new SafetyRule(
+                        "a restrictive policy hides rows",
+                        ERASURES,
+                        "common.security.RowPolicy#permissive",
+                        _ -> true,
+                        "the row policies"));
+    }
+
     @ParameterizedTest
-    @MethodSource({"listLogRules", "listCatalogAndArchiveRules"})
+    @MethodSource({"listLogRules", "listCatalogAndArchiveRules", "listErasureRules"})
     void simulationFailsWithoutTheRule(SafetyRule rule) throws ClassNotFoundException {
         rule.assertViolationWithoutRule();
     }

@@ -4,6 +4,7 @@ import com.google.common.base.Defaults;
 import com.google.common.base.Ticker;
 import com.google.common.reflect.Reflection;
 import com.sonmar.archive.Archive;
+import com.sonmar.archive.erasure.ArchiveEraser;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.common.batch.Batch;
@@ -82,8 +83,9 @@ final class SimulatedGateway implements AutoCloseable {
                 archive,
                 MemoryPool.create(context.settings(), context.dataDirectory()),
                 context.settings());
+        MaintenanceClient maintenance = new MaintenanceClient(context.rpcClient(), metadata);
         LogWriteService writeService = new LogWriteService(
-                log, coordinator.getCutResolver(), coordinator.getQueryRunner(), context.settings());
+                log, coordinator.getCutResolver(), coordinator.getQueryRunner(), ArchiveEraser.create(metadata, archive, maintenance), context.settings());
         services = new SessionServices(
                 new Planner(),
                 new QueryAdmission(2, Ticker.systemTicker()),
@@ -97,7 +99,7 @@ final class SimulatedGateway implements AutoCloseable {
                 writeService,
                 metadata.getCatalogStore(),
                 new TableChangeDetector(coordinator.getCutResolver(), log, archive),
-                new MaintenanceClient(context.rpcClient(), metadata),
+                maintenance,
                 new StatementMetrics(context.meterRegistry()),
                 systemTables,
                 new PostgresCatalog(systemTables, archive),

@@ -26,7 +26,7 @@ final class SystemHistory {
         IMPORT,
         /** TRUNCATE, or DROP TABLE and CREATE TABLE of the same name. */
         CLEAR,
-        /** A message of {@link TransactionWorkload}. The value is its amount. */
+        /** A message of {@link TransactionWorkload}, whose value is its amount, or of {@link ErasureWorkload}, whose value is its group. */
         TRANSACTION
     }
 

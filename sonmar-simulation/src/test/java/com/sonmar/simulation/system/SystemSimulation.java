@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /** One seeded run: the workload under random faults, then progress without faults, then the checkers. */
 final class SystemSimulation {
@@ -18,20 +19,26 @@ final class SystemSimulation {
     private SystemSimulation() {}
 
     static Outcome runSeed(long seed) {
-        return runSimulation(new Scheduler(seed));
+        return runSimulation(new Scheduler(seed), SystemWorkload::new);
     }
 
-    static Outcome runSimulation(Scheduler scheduler) {
+    static Outcome runSeedWithErasures(long seed) {
+        return runSimulation(new Scheduler(seed), ErasureWorkload::new);
+    }
+
+    static Outcome runSimulation(Scheduler scheduler, BiFunction<SystemCluster, RecordingClient, SqlWorkload> createWorkload) {
         return CarrierThread.runSimulation(() -> {
             try (SystemCluster cluster =
                     new SystemCluster(scheduler, scheduler.random.nextInt(1, 4), drawSettings(scheduler))) {
-                return runWorkload(cluster);
+                RecordingClient client = new RecordingClient(cluster);
+return runWorkload(cluster, client, createWorkload.apply(cluster, client));
             }
         });
     }
 
     private static Map<String, String> drawSettings(Scheduler scheduler) {
         return Map.of(
+"tiering.purge-delay", "2s",
                 "tiering.interval",
                 scheduler.drawElement(List.of("2s", "4s", "8s")),
                 "tiering.shared-round-rows",
@@ -44,10 +51,8 @@ final class SystemSimulation {
                 scheduler.drawElement(List.of("1", "1000")));
     }
 
-    private static Outcome runWorkload(SystemCluster cluster) {
+    private static Outcome runWorkload(SystemCluster cluster, RecordingClient client, SqlWorkload workload) {
         Scheduler scheduler = cluster.scheduler;
-        RecordingClient client = new RecordingClient(cluster);
-        SystemWorkload workload = new SystemWorkload(cluster, client);
         SystemFaultInjector faults = new SystemFaultInjector(cluster);
         LogFaultInjector logFaults = new LogFaultInjector(cluster.log, 0);
         cluster.runScript(workload::createTables);
@@ -69,15 +74,15 @@ final class SystemSimulation {
             workload.verifyProgress();
         });
         SystemHistory history = client.history;
-        new PromiseChecker(history, cluster.observedLog).checkPromises();
+        workload.checkPromises();
         return new Outcome(
                 scheduler.getEventCount(),
-                (history.reads.toString() + history.writes + history.audits).hashCode(),
-                history.reads.size()
+                (workload.listReads().toString() + history.writes + history.audits).hashCode(),
+                workload.listReads().size()
                         + history.writes.stream()
                                 .filter(write -> write.isAcknowledgedBefore(Long.MAX_VALUE))
                                 .count(),
                 history.failures.size(),
-                history.reads.size() - history.listFreshReads().size());
+                workload.countReruns());
     }
 }

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Concurrent writers, readers and an administrator, each of which sends random statements to random gateways. */
-final class SystemWorkload {
+final class SystemWorkload implements SqlWorkload {
     private static final int ORDER_COUNT = 12;
     private static final int MAX_RERUN_AGE = 60;
     private static final List<String> BUSY_TABLES = List.of(Tables.EVENTS, Tables.ORDERS);
@@ -24,34 +24,36 @@ final class SystemWorkload {
     private final RecordingClient client;
     private final Map<String, Read> readsBySavedCut = new TreeMap<>();
     private final TransactionWorkload transactions;
-    private boolean isStopped;
+    private final ClientPool clients;
 
     SystemWorkload(SystemCluster cluster, RecordingClient client) {
         this.cluster = cluster;
         this.client = client;
         scheduler = cluster.scheduler;
-        transactions = new TransactionWorkload(scheduler, client, this::drawAttempts);
+        clients = new ClientPool(cluster);
+        transactions = new TransactionWorkload(scheduler, client, clients::drawAttempts);
     }
 
-    void createTables() {
+    @Override
+    public void createTables() {
         client.createTables();
         transactions.createTables();
     }
 
-    /** Returns a future that completes when the clients have stopped. */
-    CompletableFuture<Void> start() {
+    @Override
+    public CompletableFuture<Void> start() {
         List<Runnable> writes = List.of(
                 () -> insertRows(Tables.EVENTS, Integer.MAX_VALUE),
                 () -> insertRows(Tables.EVENTS, Integer.MAX_VALUE),
                 () -> insertRows(Tables.SCRATCH, Integer.MAX_VALUE),
                 () -> insertRows(Tables.ORDERS, ORDER_COUNT),
                 () -> insertRows(Tables.ORDERS, ORDER_COUNT),
-                () -> client.deleteOrder(scheduler.random.nextLong(ORDER_COUNT), drawAttempts()),
+                () -> client.deleteOrder(scheduler.random.nextLong(ORDER_COUNT), clients.drawAttempts()),
                 this::incrementCountersTwice);
         List<Runnable> reads = List.of(
-                () -> client.readRows(drawTable(), drawGateway()),
-                () -> client.readRows(drawTable(), drawGateway()),
-                () -> client.runQuery(Query.selectTotals(drawTable(), null), drawGateway()),
+                () -> client.readRows(drawTable(), clients.drawGateway()),
+                () -> client.readRows(drawTable(), clients.drawGateway()),
+                () -> client.runQuery(Query.selectTotals(drawTable(), null), clients.drawGateway()),
                 this::readRecentTotals,
                 this::rerunRecentRead);
         List<Runnable> procedures = List.of(
@@ -60,22 +62,22 @@ final class SystemWorkload {
                 () -> callProcedure("expire"),
                 () -> callProcedure(scheduler.drawChance(0.3) ? "pause_tiering" : "resume_tiering"));
         List<Runnable> imports = List.of(
-                () -> client.importFile(scheduler.random.nextLong(Tables.IMPORT_FILES.size()) + 1, drawGateway()));
+                () -> client.importFile(scheduler.random.nextLong(Tables.IMPORT_FILES.size()) + 1, clients.drawGateway()));
         return CompletableFuture.allOf(
-                startClient(writes, 600),
-                startClient(writes, 600),
-                startClient(reads, 400),
-                startClient(reads, 400),
-                startClient(reads, 400),
-                startClient(transactions.listRowWrites(), 1500),
-                startClient(transactions.listRowWrites(), 1500),
-                startClient(transactions.listSchemaWrites(), 6000),
-                startClient(List.of(() -> client.runAudit(drawGateway())), 1200),
-                startClient(procedures, 3000),
-                startClient(imports, 12_000),
-                startClient(imports, 12_000),
-                startClient(List.of(client::recreateScratchTable, client::truncateScratchTable), 12_000),
-                startClient(
+                clients.startClient(writes, 600),
+                clients.startClient(writes, 600),
+                clients.startClient(reads, 400),
+                clients.startClient(reads, 400),
+                clients.startClient(reads, 400),
+                clients.startClient(transactions.listRowWrites(), 1500),
+                clients.startClient(transactions.listRowWrites(), 1500),
+                clients.startClient(transactions.listSchemaWrites(), 6000),
+                clients.startClient(List.of(() -> client.runAudit(clients.drawGateway())), 1200),
+                clients.startClient(procedures, 3000),
+                clients.startClient(imports, 12_000),
+                clients.startClient(imports, 12_000),
+                clients.startClient(List.of(client::recreateScratchTable, client::truncateScratchTable), 12_000),
+                clients.startClient(
                         List.of(
                                 () -> alterTable("ADD COLUMN IF NOT EXISTS note bigint"),
                                 () -> alterTable("DROP COLUMN IF EXISTS note"),
@@ -83,12 +85,13 @@ final class SystemWorkload {
                         8000));
     }
 
-    void stop() {
-        isStopped = true;
+    @Override
+    public void stop() {
+        clients.stopClients();
     }
 
-    /** Requires every type of operation to succeed, and finally reads all tables through processes with empty caches. */
-    void verifyProgress() {
+    @Override
+    public void verifyProgress() {
         client.retryUntilSuccess(
                 "an insert",
                 gateway -> client.insertRows(Tables.EVENTS, List.of(0L), List.of(gateway)) == Outcome.ACKNOWLEDGED);
@@ -114,18 +117,19 @@ final class SystemWorkload {
         }
     }
 
-    private CompletableFuture<Boolean> startClient(List<Runnable> operations, int maxGapMillis) {
-        return cluster.client.submit(() -> {
-            while (true) {
-                for (long millis = scheduler.random.nextLong(maxGapMillis); millis >= 0 && !isStopped; millis -= 1000) {
-                    Futures.sleep(Duration.ofMillis(Math.min(millis, 1000) + 1));
-                }
-                if (isStopped) {
-                    return true;
-                }
-                scheduler.drawElement(operations).run();
-            }
-        });
+    @Override
+    public void checkPromises() {
+        new PromiseChecker(client.history, cluster.observedLog).checkPromises();
+    }
+
+    @Override
+    public List<?> listReads() {
+        return client.history.reads;
+    }
+
+    @Override
+    public long countReruns() {
+        return client.history.reads.size() - client.history.listFreshReads().size();
     }
 
     /** Half of the writes are followed by a read at once, which a stale cut would fail. */
@@ -133,30 +137,30 @@ final class SystemWorkload {
         List<Long> ids = Stream.generate(() -> scheduler.random.nextLong(idCount))
                 .limit(scheduler.random.nextInt(1, 4))
                 .toList();
-        client.insertRows(table, ids, drawAttempts());
+        client.insertRows(table, ids, clients.drawAttempts());
         if (scheduler.drawChance(0.5)) {
-            client.readRows(table, drawGateway());
+            client.readRows(table, clients.drawGateway());
         }
     }
 
     /** The statements are concurrent, and so conflict. */
     private void incrementCountersTwice() {
-        CompletableFuture<Outcome> other = cluster.client.submit(() -> client.incrementCounters(drawAttempts()));
-        client.incrementCounters(drawAttempts());
+        CompletableFuture<Outcome> other = cluster.client.submit(() -> client.incrementCounters(clients.drawAttempts()));
+        client.incrementCounters(clients.drawAttempts());
         other.join();
     }
 
     private void readRecentTotals() {
         Instant startTime = Tables.computeTime(scheduler.random.nextLong(client.getNextAmount()));
-        client.runQuery(Query.selectTotals(scheduler.drawElement(BUSY_TABLES), startTime), drawGateway());
+        client.runQuery(Query.selectTotals(scheduler.drawElement(BUSY_TABLES), startTime), clients.drawGateway());
     }
 
     private void alterTable(String action) {
-        client.execute("ALTER TABLE " + scheduler.drawElement(BUSY_TABLES) + " " + action, drawGateway());
+        client.execute("ALTER TABLE " + scheduler.drawElement(BUSY_TABLES) + " " + action, clients.drawGateway());
     }
 
     private void rerunRecentRead() {
-        drawRecentRead().ifPresent(read -> client.rerunRead(read, drawGateway()));
+        drawRecentRead().ifPresent(read -> client.rerunRead(read, clients.drawGateway()));
     }
 
     private void saveRecentCut() {
@@ -166,7 +170,7 @@ final class SystemWorkload {
                         "CALL sonmar.save_cut('%s', '%s')"
                                 .formatted(name, read.result().cut().toToken()),
                         read.startNanos(),
-                        drawGateway()))
+                        clients.drawGateway()))
                 .ifPresent(read -> readsBySavedCut.put(name, read));
     }
 
@@ -179,20 +183,10 @@ final class SystemWorkload {
     }
 
     private void callProcedure(String procedure) {
-        client.execute(Tables.formatCall(procedure, drawTable()), drawGateway());
+        client.execute(Tables.formatCall(procedure, drawTable()), clients.drawGateway());
     }
 
     private String drawTable() {
         return scheduler.drawElement(Tables.NAMES);
-    }
-
-    private RoleHost drawGateway() {
-        return scheduler.drawElement(cluster.gateways);
-    }
-
-    private List<RoleHost> drawAttempts() {
-        return Stream.generate(this::drawGateway)
-                .limit(scheduler.drawChance(0.5) ? 1 : 3)
-                .toList();
     }
 }

@@ -48,7 +48,7 @@ final class Tables {
 
     static String createTable(String name) {
         boolean isKeyed =
-                List.of(ORDERS, COUNTERS, TransactionWorkload.ACCOUNTS).contains(name);
+                List.of(ORDERS, COUNTERS, TransactionWorkload.ACCOUNTS, ErasureWorkload.BALANCES).contains(name);
         return "CREATE TABLE IF NOT EXISTS %s (id bigint %s, source bigint, amount bigint, created_at timestamptz) WITH (buckets = 6, time_column = 'created_at')"
                 .formatted(name, isKeyed ? "PRIMARY KEY" : "NOT NULL");
     }
