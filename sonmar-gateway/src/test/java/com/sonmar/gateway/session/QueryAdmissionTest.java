@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class QueryAdmissionTest {
     private static final String SCAN = "SELECT * FROM events";
@@ -46,8 +47,8 @@ class QueryAdmissionTest {
         Permit first = requestPermit(SCAN);
         Permit oldest = requestPermit(SCAN);
         advanceSeconds(9);
-        Permit rerun = admission.requestPermit(QueryAdmission.hashShape(SCAN), false);
         Permit newest = requestPermit(SCAN);
+        Permit rerun = admission.requestPermit(QueryAdmission.hashShape(SCAN), false);
 
         advanceSeconds(2);
         finishQuery(first);
@@ -126,6 +127,7 @@ class QueryAdmissionTest {
     }
 
     @Test
+    @Timeout(60)
     void canceledQueryLeavesTheQueueAndNoneWaitsBeyondAMinute() {
         List<Permit> permits = requestScans(5);
         requestPermit(SCAN).close();

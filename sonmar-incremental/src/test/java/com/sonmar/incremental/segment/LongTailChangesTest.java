@@ -79,7 +79,7 @@ class LongTailChangesTest {
 
         changes.trimSets(lateBytes * 11 / 20, changes.getEnd());
 
-        assertThat(changes.getSizeInBytes()).isEqualTo(lateBytes);
+        assertThat(changes.getSizeInBytes()).isPositive().isEqualTo(lateBytes);
     }
 
     @Test

@@ -112,11 +112,7 @@ class FullDiskTest {
 
     @Test
     void keysLeaveRoomForWritesWithoutAKey() {
-        limitDisks(cluster.hosts);
-        do {
-            writer.appendNewKeys(10_000);
-            writer.trimLog();
-        } while (writer.appendNewKeys(1) > 0);
+        fillDisksWithKeys();
         // The part of the refused commit is trimmed only after the staging timeout.
         scheduler.runFor(Duration.ofMinutes(2));
 
@@ -126,6 +122,22 @@ class FullDiskTest {
                         .isInstanceOf(CommitResult.Committed.class);
             }
             writer.trimLog();
+        }
+        writer.assertRetriesGetOriginalResults();
+    }
+
+    /** Each refused part delays the trim by the staging timeout, so the disks must hold the writes of that time. */
+    @Test
+    void keysLeaveRoomForWritesBesideTheRetriesOfARefusedKey() {
+        fillDisksWithKeys();
+
+        for (int index = 0; index < CAPACITY_BYTES / 1000; index++) {
+            assertThat(scheduler.getResult(Commits.commitPart(client, index % SHARD_COUNT, 1000)))
+                    .isInstanceOf(CommitResult.Committed.class);
+            // A trim can free room for a few keys.
+            assertThat(writer.appendNewKeys(100)).isLessThan(100);
+            writer.trimLog();
+            scheduler.runFor(Duration.ofSeconds(2));
         }
         writer.assertRetriesGetOriginalResults();
     }
@@ -157,6 +169,14 @@ class FullDiskTest {
         writer.trimLog();
         assertThat(scheduler.runUntil(host.server::isWritable, Duration.ofSeconds(10)))
                 .isTrue();
+    }
+
+    private void fillDisksWithKeys() {
+        limitDisks(cluster.hosts);
+        do {
+            writer.appendNewKeys(10_000);
+            writer.trimLog();
+        } while (writer.appendNewKeys(1) > 0);
     }
 
     private void limitDisks(List<LogHost> hosts) {

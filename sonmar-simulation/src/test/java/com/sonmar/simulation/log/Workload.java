@@ -121,7 +121,10 @@ final class Workload {
     /** Checks progress: a new commit in all shards succeeds, and every untrimmed entry can be read, twice. */
     void verifyProgress() {
         LogClient client = clients.getFirst();
-        scheduler.getResult(client.writeBarrier(catalogVersion));
+        // A commit is refused until its version has a barrier, which the faults may have prevented.
+        if (completedBarrierVersion < catalogVersion) {
+            scheduler.getResult(client.writeBarrier(catalogVersion));
+        }
         long id = ++lastCommitId;
         List<LogPart> parts = IntStream.range(0, shardCount)
                 .mapToObj(shard -> createPart(id, shard, shard, 1))

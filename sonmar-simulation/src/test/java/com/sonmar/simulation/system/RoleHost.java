@@ -12,7 +12,6 @@ import com.sonmar.rpc.NodeAddress;
 import com.sonmar.simulation.environment.SimulatedNetwork;
 import com.sonmar.simulation.environment.ThreadedProcess;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -107,7 +106,7 @@ final class RoleHost {
             ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connect(self, cluster.settings, endpoint);
             AutoCloseable service = startRole.apply(new NodeContext(
                     self,
-                    Path.of("target", "spill"),
+                    cluster.getDataDirectory(name),
                     cluster.settings,
                     endpoint,
                     endpoint,

@@ -2,6 +2,12 @@ package com.sonmar.simulation.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.io.MoreFiles;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import com.google.common.base.Throwables;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -61,8 +67,16 @@ final class SystemCluster implements AutoCloseable {
     final List<RoleHost> workers;
     final List<RoleHost> tieringNodes;
 
+    /** Holds the hosts' real files, which the concurrent simulations must not share. */
+    private final Path directory;
+
     SystemCluster(Scheduler scheduler, int shardCount, Map<String, String> overrides) {
         this.scheduler = scheduler;
+        try {
+            directory = Files.createTempDirectory(Path.of("target"), "simulation");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         log = new LogCluster(scheduler, 3, shardCount);
         network = log.network;
         datacenter = new Datacenter(scheduler, network);
@@ -88,6 +102,10 @@ final class SystemCluster implements AutoCloseable {
                 .filter(host -> host.name.equals(name))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    Path getDataDirectory(String hostName) {
+        return directory.resolve(hostName);
     }
 
     boolean isStarted() {
@@ -122,6 +140,11 @@ final class SystemCluster implements AutoCloseable {
     @Override
     public void close() {
         datacenter.close();
+        try {
+            MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private List<RoleHost> startHosts(Role role, Function<NodeContext, AutoCloseable> startRole) {
