@@ -3,6 +3,7 @@ package com.sonmar.testing.formats;
 import static java.util.Objects.requireNonNull;
 import static org.awaitility.Awaitility.await;
 
+import java.util.Map;
 import com.sonmar.common.net.PortRange;
 import com.sonmar.localcluster.ClusterOptions;
 import com.sonmar.localcluster.LocalCluster;
@@ -43,14 +44,25 @@ record StoredCluster(PortRange ports, LocalCluster processes) implements AutoClo
     }
 
     static void extractFixture(int version, Path directory) throws IOException {
+        extractFixture("stored-cluster-v%d.zip".formatted(version), directory);
+    }
+
+    static void extractFixture(String fileName, Path directory) throws IOException {
         try (FileSystem zip =
-                FileSystems.newFileSystem(Path.of("src/test/resources/stored-cluster-v%d.zip".formatted(version)))) {
+                FileSystems.newFileSystem(Path.of("src/test/resources", fileName))) {
             copyData(zip.getPath("/"), directory);
         }
     }
 
+    static void writeFixture(Path directory, Path outputFile) throws IOException {
+        Files.deleteIfExists(outputFile);
+        try (FileSystem zip = FileSystems.newFileSystem(outputFile, Map.of("create", true))) {
+            copyData(directory, zip.getPath("/"));
+        }
+    }
+
     /** Copies the nodes' data directories from one cluster directory to another. */
-    static void copyData(Path source, Path target) throws IOException {
+    private static void copyData(Path source, Path target) throws IOException {
         for (String name : listDataFiles(source)) {
             Path file = target.resolve(name);
             Files.createDirectories(requireNonNull(file.getParent()));

@@ -23,6 +23,9 @@ class StoredClusterTest {
     private static final String ORDERS_QUERY =
             "SELECT concat_ws(' ', note, count(*), sum(total)) FROM orders GROUP BY note ORDER BY note";
 
+    /** {@link StoredFeatureWriter} wrote it with the programs of release 0.4.0. */
+    private static final String FEATURE_FIXTURE = "stored-features-v4.zip";
+
     /** The token of the saved cut, and the value of {@code random()} at it, as the second release returned them. */
     private static final String VERSION_2_TOKEN = "c1_Dse2iKK5kpkDFBVK2H2E";
 
@@ -70,11 +73,8 @@ class StoredClusterTest {
     void restoresStoredBackup(
             int version, boolean hasLogDisks, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws IOException, SQLException {
-        // The start only creates the configuration, so that no node of this build opens the data before the restore.
         try (StoredCluster cluster = StoredCluster.start(directory, "1h")) {
-            cluster.processes().getNodes().forEach(node -> cluster.processes().killNode(node.name()));
-            MoreFiles.deleteRecursively(directory.resolve("data"), RecursiveDeleteOption.ALLOW_INSECURE);
-            Files.delete(directory.resolve("cluster.json"));
+            deleteData(cluster, directory);
             StoredCluster.extractFixture(version, directory);
 
             RestoreSteps steps = new RestoreSteps(directory, cluster.processes());
@@ -125,6 +125,86 @@ class StoredClusterTest {
                 assertContent(client, "871 980");
                 assertThat(client.queryValue("TABLE added")).isEqualTo("1");
             }
+        }
+    }
+
+    @Test
+    void readsAndExtendsStoredFeatures(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+            throws IOException, SQLException {
+        StoredCluster.extractFixture(FEATURE_FIXTURE, directory);
+        try (StoredCluster cluster = StoredCluster.start(directory, "1h");
+                SqlClient client = cluster.openClient("sonmar")) {
+            // Tiering is paused, so the cells are the stored ones.
+            assertThat(client.queryRows("EXPLAIN ANALYZE TABLE sales.store_totals").toString())
+                    .contains("a summary");
+            client.execute("SET sonmar.idempotency_key = 'transaction'");
+            client.execute(StoredFeatureWriter.KEYED_TRANSACTION);
+            assertFeatures(cluster, client);
+            assertThat(client.queryValue("SELECT count(*) FROM sonmar.erasures WHERE purged_at IS NULL"))
+                    .isEqualTo("2");
+
+            for (String procedure : List.of("resume_tiering", "tier", "compact", "expire")) {
+                client.execute("CALL sonmar.%1$s('sales.visits'); CALL sonmar.%1$s('sales.orders')".formatted(procedure));
+            }
+            assertFeatures(cluster, client);
+
+            client.execute("INSERT INTO sales.orders (id, version) VALUES (1, 6)");
+            assertThat(client.queryRows("SELECT total, status FROM sales.orders WHERE id = 1"))
+                    .containsExactly(List.of("7", "new"));
+            assertThat(client.execute("DELETE FROM sales.visits WHERE store_id > 0")).isEqualTo(1475);
+            assertThat(client.queryRows("SELECT store_id, count FROM sales.store_totals"))
+                    .containsExactly(List.of("0", "425"));
+        }
+    }
+
+    @Test
+    void restoresStoredFeaturesFromTheBucket(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+            throws IOException, SQLException {
+        try (StoredCluster cluster = StoredCluster.start(directory, "1h")) {
+            deleteData(cluster, directory);
+            StoredCluster.extractFixture(FEATURE_FIXTURE, directory);
+            RestoreSteps steps = new RestoreSteps(directory, cluster.processes());
+            steps.replaceMetadata();
+            assertThat(steps.runRestore("--allow-data-loss")).contains("Restored");
+            steps.startRemainingNodes();
+            try (SqlClient client = cluster.openClient("sonmar")) {
+                assertFeatures(cluster, client);
+            }
+        }
+    }
+
+    /** The start has only created the configuration, so that no node of this build opens a fixture before its restore. */
+    private static void deleteData(StoredCluster cluster, Path directory) throws IOException {
+        cluster.processes().getNodes().forEach(node -> cluster.processes().killNode(node.name()));
+        MoreFiles.deleteRecursively(directory.resolve("data"), RecursiveDeleteOption.ALLOW_INSECURE);
+        Files.delete(directory.resolve("cluster.json"));
+    }
+
+    private static void assertFeatures(StoredCluster cluster, SqlClient client) throws SQLException {
+        String expectedVisits = """
+                (SELECT id, event_time, store_id, CASE id WHEN 1 THEN 0 ELSE amount END amount, local_time, duration, ratio, item_ids
+                FROM sales.generated_visits WHERE id % 10 <> 0 OR id > 2000) expected""";
+        assertThat(client.queryRows("TABLE sales.visits ORDER BY id"))
+                .hasSize(1900)
+                .isEqualTo(client.queryRows("SELECT * FROM " + expectedVisits + " ORDER BY id"));
+        assertThat(client.queryRows("TABLE sales.store_totals ORDER BY 1"))
+                .isEqualTo(client.queryRows(
+                        "SELECT store_id, count(*), sum(amount) FROM " + expectedVisits + " GROUP BY 1 ORDER BY 1"));
+        assertThat(client.queryRows("SELECT /*+ cut('before_erasures') */ * FROM sales.visits ORDER BY id"))
+                .isEqualTo(client.queryRows("SELECT * FROM sales.generated_visits WHERE id <= 2000 ORDER BY id"));
+        assertThat(client.queryRows("SELECT table_name, row_count FROM sonmar.erasures ORDER BY row_count"))
+                .containsExactly(List.of("sales.visits", "1"), List.of("sales.visits", "200"));
+
+        // The delete of key 1 is archived, and that of key 2 logged.
+        assertThat(client.execute("INSERT INTO sales.orders (id, version) VALUES (1, 4), (2, 4), (3, 5), (4, 4)"))
+                .isZero();
+        assertThat(client.queryRows("TABLE sales.order_totals")).containsExactly(List.of("new", "99", "205"));
+
+        try (SqlClient manager = cluster.openClient("ann", "example")) {
+            assertThat(manager.queryValue("SELECT string_agg(id::text, ' ' ORDER BY id) FROM visits"))
+                    .isEqualTo("2 6 14 18");
+            assertThat(manager.queryValue("SELECT count(id) FROM orders")).isEqualTo("99");
+            manager.assertFails("42501", "SELECT total FROM orders");
         }
     }
 

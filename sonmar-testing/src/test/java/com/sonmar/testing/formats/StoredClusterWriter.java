@@ -5,14 +5,10 @@ import static org.awaitility.Awaitility.await;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.union.Cut;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -75,13 +71,10 @@ class StoredClusterWriter {
                     "SET sonmar.idempotency_key = 'updated'",
                     UPDATE_ORDERS);
         }
-        Files.deleteIfExists(OUTPUT_FILE);
-        try (FileSystem zip = FileSystems.newFileSystem(OUTPUT_FILE, Map.of("create", true))) {
-            StoredCluster.copyData(directory, zip.getPath("/"));
-        }
+        StoredCluster.writeFixture(directory, OUTPUT_FILE);
     }
 
-    private static void executeAll(SqlClient client, String... statements) throws SQLException {
+    static void executeAll(SqlClient client, String... statements) throws SQLException {
         for (String sql : statements) {
             client.execute(sql);
         }
