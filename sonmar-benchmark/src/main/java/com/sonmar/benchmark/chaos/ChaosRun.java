@@ -1,5 +1,6 @@
 package com.sonmar.benchmark.chaos;
 
+import com.sonmar.benchmark.target.HistoryImport;
 import com.sonmar.benchmark.chaos.check.Checker;
 import com.sonmar.benchmark.chaos.fault.Fault;
 import com.sonmar.benchmark.chaos.fault.FaultRunner;
@@ -44,7 +45,7 @@ final class ChaosRun {
 
     /** Runs against a cluster whose faults come from outside, and returns whether every promise held. */
     boolean runOnGateways(List<Gateway> gateways, @Nullable Path historyFile) throws IOException {
-        return runWorkload(gateways, _ -> Futures.sleep(duration), historyFile);
+        return runWorkload(gateways, List.of(), _ -> Futures.sleep(duration), historyFile);
     }
 
     /** Runs on a new cluster until {@code maxFaultCount} faults or the duration, and returns whether every promise held. */
@@ -57,6 +58,9 @@ final class ChaosRun {
                     .toList();
             boolean hasPassed = runWorkload(
                     gateways,
+                    cluster.getGateways().stream()
+                            .map(address -> new HistoryImport(address, GatewayAccess.PLAIN_TEXT, cluster.getStagingDirectory(), console))
+                            .toList(),
                     workload -> injectFaults(cluster, workload, maxFaultCount),
                     historyFile == null ? cluster.getDirectory().resolve("history.txt") : historyFile);
             if (!hasPassed) {
@@ -90,11 +94,11 @@ final class ChaosRun {
         }
     }
 
-    private boolean runWorkload(List<Gateway> gateways, Scenario scenario, @Nullable Path historyFile)
+    private boolean runWorkload(List<Gateway> gateways, List<HistoryImport> importers, Scenario scenario, @Nullable Path historyFile)
             throws IOException {
         History history;
         Exception failure = null;
-        try (Workload workload = new Workload(gateways, options)) {
+        try (Workload workload = new Workload(gateways, importers, options)) {
             try {
                 workload.start();
                 scenario.run(workload);

@@ -21,7 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Loads history with {@code sonmar import}, in parts. Each part's files are written while the previous part is imported. */
-record HistoryImport(GatewayAddress gateway, GatewayAccess access, Path stagingDirectory, Console console) {
+public record HistoryImport(GatewayAddress gateway, GatewayAccess access, Path stagingDirectory, Console console) {
     private static final String MAIN_CLASS = "com.sonmar.cli.Sonmar";
     private static final int CHUNKS_PER_FILE = 8;
     private static final int FILES_PER_IMPORT = 128;
@@ -65,7 +65,7 @@ record HistoryImport(GatewayAddress gateway, GatewayAccess access, Path stagingD
         return directory;
     }
 
-    void runImport(String tableName, Path directory) throws IOException {
+    public void runImport(String tableName, Path directory) throws IOException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());

@@ -19,6 +19,7 @@ public interface Checker {
         checkers.put("no partial write", new AtomicWriteChecker());
         checkers.put("transfers are whole and applied once", new AssertionChecker(Assertion.Subject.TRANSFER));
         checkers.put("erasures are whole, final and applied once", new AssertionChecker(Assertion.Subject.ERASURE));
+        checkers.put("imports are whole and applied once", new AssertionChecker(Assertion.Subject.IMPORT));
         checkers.put("no value is returned twice", new AssertionChecker(Assertion.Subject.RETURNING));
         checkers.put("the highest version of a key wins", new AssertionChecker(Assertion.Subject.VERSION));
         checkers.put("no stale answer", new StaleReadChecker());

@@ -10,6 +10,7 @@ public record Assertion(Subject subject, Interval interval, String request, Stri
         SINGLE_CUT,
         TRANSFER,
         ERASURE,
+        IMPORT,
         RETURNING,
         VERSION
     }

@@ -1,5 +1,6 @@
 package com.sonmar.benchmark.chaos.workload;
 
+import com.sonmar.benchmark.target.HistoryImport;
 import com.google.common.collect.Iterables;
 import com.sonmar.benchmark.chaos.history.Assertion;
 import com.sonmar.benchmark.chaos.history.History;
@@ -35,6 +36,10 @@ import org.jspecify.annotations.Nullable;
 public final class Workload implements AutoCloseable {
     private static final int MAX_IN_FLIGHT_PER_TYPE = 256;
     private static final int MAX_IN_FLIGHT_PROCEDURES = 16;
+
+    /** Each import starts a JVM. */
+    private static final Duration IMPORT_INTERVAL = Duration.ofSeconds(5);
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private final Options options;
@@ -45,6 +50,7 @@ public final class Workload implements AutoCloseable {
     private final Readers readers;
     private final TransferClient transfers;
     private final ErasureClient erasures;
+    private final @Nullable ImportClient imports;
 
     private final Queue<Assertion> assertions = new ConcurrentLinkedQueue<>();
     private final List<Future<?>> schedulers = new ArrayList<>();
@@ -67,13 +73,15 @@ public final class Workload implements AutoCloseable {
             Duration cutRetention,
             Duration recoveryTimeout) {}
 
-    public Workload(List<Gateway> gateways, Options options) {
+    /** Without {@code importers}, which need access to the metadata nodes and the object store, it runs no import. */
+    public Workload(List<Gateway> gateways, List<HistoryImport> importers, Options options) {
         this.options = options;
         this.gateways = new Gateways(gateways);
         this.random = new Random(options.seed());
         this.writers = new Writers(this.gateways, options.eventsPerWrite(), this::startTask, assertions::add);
         this.transfers = new TransferClient(this.gateways, this::startTask, assertions::add);
         this.erasures = new ErasureClient(this.gateways, assertions::add);
+        this.imports = importers.isEmpty() ? null : new ImportClient(this.gateways, importers, assertions::add);
         this.readers = new Readers(this.gateways, options.cutRetention());
     }
 
@@ -96,6 +104,11 @@ public final class Workload implements AutoCloseable {
         for (Operation.Type type : Operation.Type.values()) {
             Random typeRandom = new Random(random.nextLong());
             schedulers.add(executor.submit(() -> scheduleOperations(type, typeRandom)));
+        }
+        if (imports instanceof ImportClient client) {
+            Random importRandom = new Random(options.seed());
+            executeWithRetries(ImportClient.getSetupStatement());
+            startTask(() -> runImports(client, importRandom));
         }
     }
 
@@ -141,6 +154,12 @@ public final class Workload implements AutoCloseable {
         gateways.sendWithRetries(random, options.recoveryTimeout(), transfers::readTotals);
         gateways.sendWithRetries(random, options.recoveryTimeout(), transfers::readLedger);
         gateways.sendWithRetries(random, options.recoveryTimeout(), erasures::readErasedOwners);
+        if (imports instanceof ImportClient client) {
+            gateways.sendWithRetries(random, options.recoveryTimeout(), _ -> {
+                client.importNextFile(random, options.recoveryTimeout());
+                return true;
+            });
+        }
         return getHistory(readers.readAllEvents(random, options.recoveryTimeout()));
     }
 
@@ -182,6 +201,17 @@ public final class Workload implements AutoCloseable {
             }
             nextStartMicros += (long) (meanGapMicros * typeRandom.nextDouble(2));
             Futures.sleep(Duration.ofNanos(1000 * (nextStartMicros - Micros.readClock())));
+        }
+    }
+
+    private void runImports(ImportClient client, Random importRandom) {
+        while (!isStopped) {
+            try {
+                client.importNextFile(importRandom, options.recoveryTimeout());
+            } catch (SQLException _) {
+                // A fault may fail any import but the one of finish(). The next one repeats its file.
+            }
+            Futures.sleep(IMPORT_INTERVAL);
         }
     }
 
