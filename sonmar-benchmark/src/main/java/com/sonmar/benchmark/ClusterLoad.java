@@ -2,6 +2,7 @@ package com.sonmar.benchmark;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.common.concurrent.Futures;
 import com.google.common.collect.Maps;
 import com.sonmar.benchmark.data.Dataset;
 import com.sonmar.benchmark.data.Micros;
@@ -50,6 +51,11 @@ public final class ClusterLoad implements AutoCloseable {
     private static final String STREAM_START = "stream start";
     private static final int SAMPLES_PER_CLASS = 30;
     private static final long START_DELAY_MICROS = 10 * Micros.SECOND;
+
+    /** A part that has joined just before the start may store its value after it. */
+    private static final long LATE_PART_MICROS = 10 * Micros.SECOND;
+
+    private static final Duration PART_POLL_INTERVAL = Duration.ofMillis(200);
     private static final Duration REPORT_TIMEOUT = Duration.ofMinutes(20);
 
     /** The totals read whole tables, so the panels' timeout does not apply. */
@@ -124,6 +130,7 @@ public final class ClusterLoad implements AutoCloseable {
                     "run \"%s\" began at %s; start all its parts within 10 s, and give each run a new name",
                     options.runName, Micros.toInstant(start));
         }
+        waitForAllParts(options.runName, part, start);
         if (part.sendsChanges()) {
             values.putIfAbsent(STREAM_START, start, Long.class);
         }
@@ -147,6 +154,26 @@ public final class ClusterLoad implements AutoCloseable {
     @Override
     public void close() {
         cluster.close();
+    }
+
+    /** Without one part's buckets, a run has neither its load nor cuts that the checker can replay. */
+    private void waitForAllParts(String runName, LoadPart part, long startMicros) throws IOException {
+        values.putIfAbsent(runName + " part " + part.index(), true, Boolean.class);
+        List<Integer> missingNumbers = new ArrayList<>();
+        for (int index = 0; index < part.count(); index++) {
+            while (values.findValue(runName + " part " + index, Boolean.class).isEmpty()) {
+                if (Micros.readClock() > startMicros + LATE_PART_MICROS) {
+                    missingNumbers.add(index + 1);
+                    break;
+                }
+                Futures.sleep(PART_POLL_INTERVAL);
+            }
+        }
+        if (!missingNumbers.isEmpty()) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                    "run \"%s\" sent no load, because its parts %s of %d have not started; start all parts within 10 s, under a new --run name",
+                    runName, missingNumbers, part.count());
+        }
     }
 
     private PartReport measurePart(

@@ -39,6 +39,9 @@ class ClusterLoadTest {
                     .containsPattern("all panels +16 +0 ");
             assertThat(secondOutput.join()).contains("Report of 1 of 2 parts").containsPattern("all panels +8 +0 ");
             assertThat(runCommand(load.replace("--parts 2", "--run resumed"))).contains(": 0 wrong");
+
+            assertThat(runCommand(load.replace("--parts 2", "--run incomplete --parts 3 --part 2"), 1))
+                    .contains("parts [1, 3] of 3 have not started");
         }
     }
 
@@ -61,11 +64,15 @@ class ClusterLoadTest {
     }
 
     private static String runCommand(String command) {
+        return runCommand(command, 0);
+    }
+
+    private static String runCommand(String command, int expectedStatus) {
         StringWriter output = new StringWriter();
         PrintWriter writer = new PrintWriter(output, true);
         assertThat(Sonmar.createCommandLine().setOut(writer).setErr(writer).execute(command.split(" ")))
                 .as(output::toString)
-                .isZero();
+                .isEqualTo(expectedStatus);
         return output.toString();
     }
 }

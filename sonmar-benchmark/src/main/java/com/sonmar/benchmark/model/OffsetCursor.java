@@ -2,6 +2,7 @@ package com.sonmar.benchmark.model;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.common.error.SqlState;
 import com.sonmar.benchmark.data.ChangeStream;
 import com.sonmar.benchmark.data.RowChunk;
 import com.sonmar.benchmark.data.Table;
@@ -45,6 +46,12 @@ final class OffsetCursor {
     }
 
     VisibleChanges findVisibleChanges(Sample sample, long prefixEnd) throws InvalidCutException {
+        long gapLength = sample.sent().getMaxIndex() - prefixEnd;
+        if (gapLength > Integer.MAX_VALUE) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
+                    "invalid: no answer was checked, because a bucket of %s is %d changes behind the stream, and the checker's limit is %d; a load generator has probably stopped",
+                    stream.getTable().getSqlName(), gapLength, Integer.MAX_VALUE);
+        }
         advanceTo(prefixEnd);
         long[] endOffsets = requireNonNull(sample.cut().endOffsets().get(stream.getTable()));
         long[] reachedOffsets = offsets.clone();

@@ -1,6 +1,7 @@
 package com.sonmar.benchmark.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.benchmark.data.ChangeStream;
 import com.sonmar.benchmark.data.Dataset;
@@ -92,6 +93,19 @@ class AnswerCheckerTest {
                 .singleElement()
                 .asString()
                 .contains("had been sent");
+    }
+
+    @Test
+    void namesTheGapThatAStoppedGeneratorLeaves() {
+        Sample sample = new Sample(
+                new Query(REFUND_COUNT, NOW, 0),
+                new Answer(List.of()),
+                replayChanges(Table.EVENTS, VALID_END).cut,
+                ACKNOWLEDGED,
+                new StreamProgress(new long[] {3_000_000_000L, 3_000_000_000L}));
+
+        assertThatThrownBy(() -> new AnswerChecker(DATASET).findWrongAnswers(List.of(sample)))
+                .hasMessageContainingAll("no answer was checked", "a load generator has probably stopped");
     }
 
     @Test
