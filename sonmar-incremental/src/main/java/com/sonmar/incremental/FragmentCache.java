@@ -221,7 +221,7 @@ public final class FragmentCache implements AutoCloseable {
                         .toArray(CompletableFuture<?>[]::new));
                 ViewRecovery.RestoredViews restored = saved.restoreViews();
                 skipRestore();
-                threads.execute(() -> restored.preloadCells(committedPositions));
+                threads.execute(() -> preloadCells(restored));
                 awaitReload();
                 restored.warmViews(committedPositions);
             } catch (SonmarException e) {
@@ -235,6 +235,15 @@ public final class FragmentCache implements AutoCloseable {
             }
         });
         Futures.getResult(restoreEnd);
+    }
+
+    /** A failure, such as the interrupt of a stop, only leaves the files uncached. */
+    private void preloadCells(ViewRecovery.RestoredViews restored) {
+        try {
+            restored.preloadCells(committedPositions);
+        } catch (SonmarException e) {
+            LOGGER.debug("The cells of some restored views are not preloaded: {}", e.getMessage());
+        }
     }
 
     /** Returns whether the saved views or their rows are still loading. */
