@@ -87,6 +87,7 @@ final class ClassRewriter implements ClassFileTransformer {
                     "createDelayedExecutor"),
             new CallRule(List.of(PRODUCT), "com/sonmar/rpc/CoarseTimeouts.completeOnTimeout", "completeOnTimeout"),
             new CallRule(List.of(PRODUCT), "java/lang/Runtime.availableProcessors", "getProcessorCount"),
+            new CallRule(List.of(PRODUCT), "java/lang/management/RuntimeMXBean.getUptime", "getUptime"),
             new CallRule(List.of(PRODUCT), "java/util/concurrent/locks/ReentrantLock.lock", "lock"),
             new CallRule(
                     List.of(PRODUCT),

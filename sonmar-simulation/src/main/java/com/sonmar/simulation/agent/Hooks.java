@@ -1,5 +1,6 @@
 package com.sonmar.simulation.agent;
 
+import java.lang.management.RuntimeMXBean;
 import java.util.function.Supplier;
 import java.lang.ref.Cleaner;
 import java.time.Duration;
@@ -48,6 +49,11 @@ public final class Hooks {
 
     public static int getProcessorCount(Runtime runtime) {
         return SIMULATED_PROCESSOR_COUNT;
+    }
+
+    /** The real uptime would make a seed depend on when its test runs. No simulated process counts as recently started. */
+    public static long getUptime(RuntimeMXBean runtime) {
+        return findProcess() == null ? runtime.getUptime() : Long.MAX_VALUE;
     }
 
     public static long drawSeed() {
