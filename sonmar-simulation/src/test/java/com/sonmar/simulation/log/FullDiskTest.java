@@ -2,6 +2,7 @@ package com.sonmar.simulation.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sonmar.log.RefusalReason;
 import com.sonmar.log.CommitRequest;
 import com.sonmar.log.CommitResult;
 import com.sonmar.log.LogClient;
@@ -45,10 +46,12 @@ class FullDiskTest {
                     .filteredOn(host -> host.server.isWritable())
                     .hasSizeLessThan(2);
             assertUsableBytes(cluster.hosts, RESERVE_BYTES / 2);
+            Commits.assertRefused(writer.commit(0), RefusalReason.DISK_FULL);
 
             writer.trimLog();
             assertThat(cluster.hosts).allMatch(host -> host.server.isWritable());
         }
+        assertThat(writer.commit(0)).isInstanceOf(CommitResult.Duplicate.class);
         writer.assertRetriesGetOriginalResults();
     }
 
