@@ -209,13 +209,34 @@ A model that wrote none of them judged these by reading.
 | `WorkerAssignmentTest`, `DeltaFanOutTest` | A failover moves one worker's views instead of its group's. | As strict for that design. Nothing bounds the length of `listViewOwners` after a loss. |
 | `FullDiskTest.keysLeaveRoomForWritesWithoutAKey`, which is new | It was changed to wait for the staging timeout before it writes without a key. | Less strict than at first: it does not show those writes beside clients that keep retrying refused keys. |
 
-No second model has reviewed these:
+Another model, which wrote none of them, read these six. A third made the repairs, and ran their mutations.
 
-| Test | Change |
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `QueryAdmissionTest` | The oldest query starts first, and one that has waited a minute is refused instead of started. | As strict. In both versions, `onlyFixedCutsOvertakeAnOldBacklog` also passed with one queue. Its rerun now arrives last, and it fails with one queue. |
+| `ObjectStoreAccessTest.renewsTheCredentialsOfAWebIdentity` | The renewal is asynchronous. | Slightly looser, as that requires: the new token may come at any time before the expiry. It fails without a renewal. |
+| `SchemaEditorTest` | A stored `regclass` literal of an index now depends on its table, in place of the refusal, and one that names nothing is refused. | As strict. The accepted literal is checked for a view, formerly for a policy. |
+| `DirectKeysTest.copyResumesTheChangesOfItsOriginal` | Unread changes no longer lose the cursor, which was the bug. A new method checks that a copy keeps them. | As strict. The one removed assertion stated the bug. |
+| `MetadataHeapTest.userCannotTakeTheRoomInWhichASuperuserRecovers` | A role's setting may now have only 4,096 characters, so large and small views nearly fill the catalog before the user's settings are refused. | As strict. The assertions are unchanged, and need the guard. |
+| `LongTailChangesTest.keepsMoreLateRowsBeyondTheSnapshot` | Its limit is lower. | Stricter, but without the doubled limit it compared 0 with 0. It now requires late rows, and fails with a factor of 1. |
+
+That third model wrote none of the following changes, and read their differences from `8af69c95`.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `SimulatedNetwork` | A link can have an added delay. | As strict. Only the new fault of late leaders sets one, and no random draw was added. |
+| The log simulation's `Workload` | A barrier follows its version after a delay, and a writer that is refused for a missing barrier writes it. The final check of progress begins with a barrier. | The first two add interleavings, which a new checker covers. The third was weaker, since the final commit was never the first write after the faults. That barrier is now written only if the version has none. |
+| `SimulatedObjectStore` | A 404 of a read has the code `NoSuchKey`. | As strict, and as S3 answers. No simulated fault gives a 404 without it. |
+| `CorruptIndexRestoreTest` | Three new cases. | Stricter. The earlier cases are unchanged. |
+| `FullDiskTest.keysLeaveRoomForWritesWithoutAKey` | It waits for the staging timeout. | The wait is needed: a refused part delays the trim by that minute, in which the test writes more than its disks hold. A new case has no wait, and retries a refused key after each of its slower writes. At 2.3 kB/s with 100 kB free, one write of 400 was refused. |
+
+Of the tests that were less strict at release 0.4.0:
+
+| Test | State |
 | --- | --- |
-| `QueryAdmissionTest` | The oldest query starts first, and one that has waited a minute is refused instead of started. |
-| `ObjectStoreAccessTest.renewsTheCredentialsOfAWebIdentity` | The renewal is asynchronous. |
-| `SchemaEditorTest` | A stored `regclass` literal of an index now depends on its table, in place of the refusal, and one that names nothing is refused. |
-| `DirectKeysTest.copyResumesTheChangesOfItsOriginal` | Unread changes no longer lose the cursor, which was the bug. A new method checks that a copy keeps them. |
-| `MetadataHeapTest.userCannotTakeTheRoomInWhichASuperuserRecovers` | A role's setting may now have only 4,096 characters, so large and small views nearly fill the catalog before the user's settings are refused. The assertions are unchanged. |
-| `LongTailChangesTest.keepsMoreLateRowsBeyondTheSnapshot` | Its limit is lower, but it still passes without the doubled limit, which only `readsOnlyTheLateRowsBeforeTrimmedSets` notices. |
+| `LogSimulationTest` and the fenced follower | Restored: its seeds with late leaders catch the rule's removal. |
+| `FullDiskTest`'s whole retry | It is now refused on the full disk, and a duplicate after the trim. The count of keys after their expiry is still relative. |
+| The deleted expected failures of retries and of unchecked Debezium sources | `SeveralTransactionRetryTest` and `DebeziumFidelityTest` have such cases again, judged by their names. |
+| `LateAcknowledgementTest`, `DataShardScenarioTest`, `RestoreProofTest`, `KafkaFencingTest`, `FeedCrashTest`, and the raised timeouts of `ViewHeapTest`, `LogReplyHeapTest` and `PartialFaultTest` | Not restored. |
+
+No second model has reviewed that model's own changes: the repairs above, and the valid order inserts of `bench chaos`, of which a seventh had always failed with `42703`.

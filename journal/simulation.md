@@ -106,3 +106,18 @@ which watches and heartbeats announce at once. A fault with those cuts and a lat
 Aimed at the commit leader of a ready cluster, with a delay just beyond the failure timeout, it loses an acknowledged commit at seed 2. It has its own runs, so the other seeds are unchanged.
 
 Two runs of a seed also diverged, because the agent replaced calls of `System.nanoTime` but not the method reference. It now replaces both.
+
+## Erasures, MERGE, summaries and policies
+
+They have a workload of their own. Adding them to the first would have changed all its schedules, and its model replays the log, in which an erasure leaves no entry.
+This model has only the clients' statements: each adds its own power of 8 to a pair of rows. It does not check that erased bytes are removed. Five mutations fail it.
+
+It found [an uncaught cancellation](bugs/stopped-preload-leaves-uncaught-exception.md), and three ways in which the simulations of one JVM were not isolated:
+
+| Shared state | Effect | Now |
+| --- | --- | --- |
+| The memory account of summaries | One simulation's merge woke another's thread. | The agent omits that reservation. |
+| The data directory | A tiering node read the job files of another simulation. | Each host has its own. |
+| The JVM's uptime, which a worker reports to its peers | A seed took another course in a JVM's first 30 s, so a failure did not repeat alone. | It is constant. |
+
+My first guess for the last was the memory that crashed processes leave in the shared accounts. That is about 0.8 MB a seed, far below their limits. Comparing the stacks of two runs' random draws found the cause.
