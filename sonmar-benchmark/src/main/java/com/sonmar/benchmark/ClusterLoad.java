@@ -2,7 +2,6 @@ package com.sonmar.benchmark;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sonmar.common.concurrent.Futures;
 import com.google.common.collect.Maps;
 import com.sonmar.benchmark.data.Dataset;
 import com.sonmar.benchmark.data.Micros;
@@ -27,6 +26,7 @@ import com.sonmar.benchmark.query.TimeScope;
 import com.sonmar.benchmark.target.GatewayAccess;
 import com.sonmar.benchmark.target.GatewayAddress;
 import com.sonmar.benchmark.target.LoadBalancer;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;

@@ -1,6 +1,5 @@
 package com.sonmar.benchmark.chaos;
 
-import com.sonmar.benchmark.target.HistoryImport;
 import com.sonmar.benchmark.chaos.check.Checker;
 import com.sonmar.benchmark.chaos.fault.Fault;
 import com.sonmar.benchmark.chaos.fault.FaultRunner;
@@ -11,6 +10,7 @@ import com.sonmar.benchmark.chaos.workload.Workload;
 import com.sonmar.benchmark.data.Micros;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.target.GatewayAccess;
+import com.sonmar.benchmark.target.HistoryImport;
 import com.sonmar.benchmark.target.TemporaryCluster;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
@@ -59,7 +59,8 @@ final class ChaosRun {
             boolean hasPassed = runWorkload(
                     gateways,
                     cluster.getGateways().stream()
-                            .map(address -> new HistoryImport(address, GatewayAccess.PLAIN_TEXT, cluster.getStagingDirectory(), console))
+                            .map(address -> new HistoryImport(
+                                    address, GatewayAccess.PLAIN_TEXT, cluster.getStagingDirectory(), console))
                             .toList(),
                     workload -> injectFaults(cluster, workload, maxFaultCount),
                     historyFile == null ? cluster.getDirectory().resolve("history.txt") : historyFile);
@@ -94,7 +95,8 @@ final class ChaosRun {
         }
     }
 
-    private boolean runWorkload(List<Gateway> gateways, List<HistoryImport> importers, Scenario scenario, @Nullable Path historyFile)
+    private boolean runWorkload(
+            List<Gateway> gateways, List<HistoryImport> importers, Scenario scenario, @Nullable Path historyFile)
             throws IOException {
         History history;
         Exception failure = null;

@@ -2,10 +2,10 @@ package com.sonmar.benchmark.model;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sonmar.common.error.SqlState;
 import com.sonmar.benchmark.data.ChangeStream;
 import com.sonmar.benchmark.data.RowChunk;
 import com.sonmar.benchmark.data.Table;
+import com.sonmar.common.error.SqlState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -2,12 +2,12 @@ package com.sonmar.simulation.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sonmar.log.RefusalReason;
 import com.sonmar.log.CommitRequest;
 import com.sonmar.log.CommitResult;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.LogPart;
 import com.sonmar.log.LogSpace;
+import com.sonmar.log.RefusalReason;
 import com.sonmar.simulation.environment.Scheduler;
 import com.sonmar.simulation.log.LogCluster.LogHost;
 import java.time.Duration;

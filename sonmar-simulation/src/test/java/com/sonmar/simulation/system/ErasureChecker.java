@@ -84,7 +84,8 @@ record ErasureChecker(List<RowGroup> groups, List<GroupRead> reads) {
         }
         reads.stream()
                 .filter(earlier -> earlier.original() == null && earlier.endNanos() < read.startNanos())
-                .filter(earlier -> !earlier.isRestricted() && earlier.selection().includesGroup(group))
+                .filter(earlier ->
+                        !earlier.isRestricted() && earlier.selection().includesGroup(group))
                 .forEach(earlier -> checkOrder(earlier, read, group));
     }
 

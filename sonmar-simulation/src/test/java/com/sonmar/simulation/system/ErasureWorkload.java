@@ -1,11 +1,11 @@
 package com.sonmar.simulation.system;
 
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.gateway.security.User;
 import com.sonmar.simulation.environment.Scheduler;
 import com.sonmar.simulation.system.SystemHistory.Kind;
 import com.sonmar.simulation.system.SystemHistory.Outcome;
 import com.sonmar.simulation.system.SystemHistory.Write;
-import com.sonmar.gateway.security.User;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -110,7 +110,8 @@ final class ErasureWorkload implements SqlWorkload {
             client.retryUntilSuccess("an insert into " + table, gateway -> insertGroup(table, List.of(gateway)));
             RowGroup group = activeGroups.getLast();
             client.retryUntilSuccess(
-                    "an update of " + group, gateway -> group.hasUnusedAmount() && updateGroup(group, List.of(gateway)));
+                    "an update of " + group,
+                    gateway -> group.hasUnusedAmount() && updateGroup(group, List.of(gateway)));
             client.retryUntilSuccess("a delete of " + group, gateway -> deleteGroup(group, List.of(gateway)));
             Stream.of("tier", "compact", "expire")
                     .forEach(procedure -> client.executeUntilSuccess(Tables.formatCall(procedure, table)));
@@ -254,7 +255,8 @@ final class ErasureWorkload implements SqlWorkload {
         }
     }
 
-    private boolean runQuery(GroupRead.Selection selection, String userName, @Nullable GroupRead original, RoleHost gateway) {
+    private boolean runQuery(
+            GroupRead.Selection selection, String userName, @Nullable GroupRead original, RoleHost gateway) {
         Map<String, String> settings = new HashMap<>();
         settings.put("sonmar.cache", scheduler.drawChance(0.8) ? "on" : "off");
         if (original != null) {
@@ -268,7 +270,12 @@ final class ErasureWorkload implements SqlWorkload {
                         original == null ? startNanos : original.startNanos(),
                         service -> service.query(userName, settings, sql))
                 .map(result -> reads.add(new GroupRead(
-                        selection, userName.equals(RESTRICTED_USER), startNanos, scheduler.getNanos(), result, original)))
+                        selection,
+                        userName.equals(RESTRICTED_USER),
+                        startNanos,
+                        scheduler.getNanos(),
+                        result,
+                        original)))
                 .isPresent();
     }
 

@@ -79,11 +79,12 @@ final class RecordingClient {
                         gateway, "import " + source, startNanos, service -> service.importFiles(Tables.EVENTS, paths))
                 .isPresent();
         return recordWrite(
-                Kind.IMPORT,
-                Tables.EVENTS,
-                List.of(source),
-                startNanos,
-                isDone ? Outcome.ACKNOWLEDGED : Outcome.UNKNOWN).outcome();
+                        Kind.IMPORT,
+                        Tables.EVENTS,
+                        List.of(source),
+                        startNanos,
+                        isDone ? Outcome.ACKNOWLEDGED : Outcome.UNKNOWN)
+                .outcome();
     }
 
     void recreateScratchTable() {
@@ -157,7 +158,13 @@ final class RecordingClient {
     }
 
     /** Passes the command tag of each acknowledged attempt to {@code tagConsumer}. */
-    Write sendWrite(Kind kind, String table, List<Long> values, String sql, List<RoleHost> gateways, Consumer<String> tagConsumer) {
+    Write sendWrite(
+            Kind kind,
+            String table,
+            List<Long> values,
+            String sql,
+            List<RoleHost> gateways,
+            Consumer<String> tagConsumer) {
         Map<String, String> settings =
                 gateways.size() == 1 ? Map.of() : Map.of("sonmar.idempotency_key", "key-" + nextKeyNumber++);
         long startNanos = scheduler.getNanos();
@@ -217,8 +224,7 @@ final class RecordingClient {
     }
 
     /** Runs {@code action} on a cut whose retention began at {@code cutNanos}, and records its failure. */
-    <T> Optional<T> call(
-            RoleHost gateway, String description, long cutNanos, Function<SimulatedGateway, T> action) {
+    <T> Optional<T> call(RoleHost gateway, String description, long cutNanos, Function<SimulatedGateway, T> action) {
         long startNanos = scheduler.getNanos();
 
         boolean isCanceled = scheduler.drawChance(cancellationRate);

@@ -4,8 +4,8 @@ import com.google.common.base.Defaults;
 import com.google.common.base.Ticker;
 import com.google.common.reflect.Reflection;
 import com.sonmar.archive.Archive;
-import com.sonmar.archive.erasure.ArchiveEraser;
 import com.sonmar.archive.ObjectStore;
+import com.sonmar.archive.erasure.ArchiveEraser;
 import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
@@ -85,7 +85,11 @@ final class SimulatedGateway implements AutoCloseable {
                 context.settings());
         MaintenanceClient maintenance = new MaintenanceClient(context.rpcClient(), metadata);
         LogWriteService writeService = new LogWriteService(
-                log, coordinator.getCutResolver(), coordinator.getQueryRunner(), ArchiveEraser.create(metadata, archive, maintenance), context.settings());
+                log,
+                coordinator.getCutResolver(),
+                coordinator.getQueryRunner(),
+                ArchiveEraser.create(metadata, archive, maintenance),
+                context.settings());
         services = new SessionServices(
                 new Planner(),
                 new QueryAdmission(2, Ticker.systemTicker()),

@@ -2,13 +2,9 @@ package com.sonmar.simulation.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.io.MoreFiles;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import com.google.common.base.Throwables;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Settings;
@@ -23,6 +19,10 @@ import com.sonmar.simulation.environment.ThreadedProcess;
 import com.sonmar.simulation.log.LogCluster;
 import com.sonmar.tiering.TieringNode;
 import com.sonmar.worker.WorkerNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -26,19 +26,21 @@ final class SystemSimulation {
         return runSimulation(new Scheduler(seed), ErasureWorkload::new);
     }
 
-    static Outcome runSimulation(Scheduler scheduler, BiFunction<SystemCluster, RecordingClient, SqlWorkload> createWorkload) {
+    static Outcome runSimulation(
+            Scheduler scheduler, BiFunction<SystemCluster, RecordingClient, SqlWorkload> createWorkload) {
         return CarrierThread.runSimulation(() -> {
             try (SystemCluster cluster =
                     new SystemCluster(scheduler, scheduler.random.nextInt(1, 4), drawSettings(scheduler))) {
                 RecordingClient client = new RecordingClient(cluster);
-return runWorkload(cluster, client, createWorkload.apply(cluster, client));
+                return runWorkload(cluster, client, createWorkload.apply(cluster, client));
             }
         });
     }
 
     private static Map<String, String> drawSettings(Scheduler scheduler) {
         return Map.of(
-"tiering.purge-delay", "2s",
+                "tiering.purge-delay",
+                "2s",
                 "tiering.interval",
                 scheduler.drawElement(List.of("2s", "4s", "8s")),
                 "tiering.shared-round-rows",

@@ -44,16 +44,20 @@ class SystemSimulationTest {
     @ParameterizedTest(name = "with erasures: {0}")
     @ValueSource(booleans = {false, true})
     void repeatsEachSeedExactly(boolean hasErasures) {
-        BiFunction<SystemCluster, RecordingClient, SqlWorkload> createWorkload = hasErasures ? ErasureWorkload::new : SystemWorkload::new;
+        BiFunction<SystemCluster, RecordingClient, SqlWorkload> createWorkload =
+                hasErasures ? ErasureWorkload::new : SystemWorkload::new;
         Seeds.runSeeds(1, seed -> {
             Deque<Long> eventCounts = new ArrayDeque<>();
-            Outcome firstOutcome = SystemSimulation.runSimulation(new Scheduler(seed, eventCounts::add), createWorkload);
+            Outcome firstOutcome =
+                    SystemSimulation.runSimulation(new Scheduler(seed, eventCounts::add), createWorkload);
             AtomicReference<Throwable> divergence = new AtomicReference<>();
-            Outcome secondOutcome = SystemSimulation.runSimulation(new Scheduler(seed, eventCount -> {
-                if (divergence.get() == null && !Objects.equals(eventCounts.poll(), eventCount)) {
-                    divergence.set(new Throwable("the first random draw that differs"));
-                }
-            }), createWorkload);
+            Outcome secondOutcome = SystemSimulation.runSimulation(
+                    new Scheduler(seed, eventCount -> {
+                        if (divergence.get() == null && !Objects.equals(eventCounts.poll(), eventCount)) {
+                            divergence.set(new Throwable("the first random draw that differs"));
+                        }
+                    }),
+                    createWorkload);
             if (divergence.get() != null) {
                 throw new AssertionError("two runs of the seed diverge", divergence.get());
             }

@@ -61,8 +61,8 @@ final class SystemWorkload implements SqlWorkload {
                 () -> callProcedure("compact"),
                 () -> callProcedure("expire"),
                 () -> callProcedure(scheduler.drawChance(0.3) ? "pause_tiering" : "resume_tiering"));
-        List<Runnable> imports = List.of(
-                () -> client.importFile(scheduler.random.nextLong(Tables.IMPORT_FILES.size()) + 1, clients.drawGateway()));
+        List<Runnable> imports = List.of(() ->
+                client.importFile(scheduler.random.nextLong(Tables.IMPORT_FILES.size()) + 1, clients.drawGateway()));
         return CompletableFuture.allOf(
                 clients.startClient(writes, 600),
                 clients.startClient(writes, 600),
@@ -145,7 +145,8 @@ final class SystemWorkload implements SqlWorkload {
 
     /** The statements are concurrent, and so conflict. */
     private void incrementCountersTwice() {
-        CompletableFuture<Outcome> other = cluster.client.submit(() -> client.incrementCounters(clients.drawAttempts()));
+        CompletableFuture<Outcome> other =
+                cluster.client.submit(() -> client.incrementCounters(clients.drawAttempts()));
         client.incrementCounters(clients.drawAttempts());
         other.join();
     }

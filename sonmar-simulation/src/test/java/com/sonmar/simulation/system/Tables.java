@@ -47,8 +47,8 @@ final class Tables {
     private Tables() {}
 
     static String createTable(String name) {
-        boolean isKeyed =
-                List.of(ORDERS, COUNTERS, TransactionWorkload.ACCOUNTS, ErasureWorkload.BALANCES).contains(name);
+        boolean isKeyed = List.of(ORDERS, COUNTERS, TransactionWorkload.ACCOUNTS, ErasureWorkload.BALANCES)
+                .contains(name);
         return "CREATE TABLE IF NOT EXISTS %s (id bigint %s, source bigint, amount bigint, created_at timestamptz) WITH (buckets = 6, time_column = 'created_at')"
                 .formatted(name, isKeyed ? "PRIMARY KEY" : "NOT NULL");
     }

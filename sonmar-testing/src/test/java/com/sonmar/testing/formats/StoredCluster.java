@@ -3,7 +3,6 @@ package com.sonmar.testing.formats;
 import static java.util.Objects.requireNonNull;
 import static org.awaitility.Awaitility.await;
 
-import java.util.Map;
 import com.sonmar.common.net.PortRange;
 import com.sonmar.localcluster.ClusterOptions;
 import com.sonmar.localcluster.LocalCluster;
@@ -19,6 +18,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -48,8 +48,7 @@ record StoredCluster(PortRange ports, LocalCluster processes) implements AutoClo
     }
 
     static void extractFixture(String fileName, Path directory) throws IOException {
-        try (FileSystem zip =
-                FileSystems.newFileSystem(Path.of("src/test/resources", fileName))) {
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources", fileName))) {
             copyData(zip.getPath("/"), directory);
         }
     }

@@ -135,7 +135,8 @@ class StoredClusterTest {
         try (StoredCluster cluster = StoredCluster.start(directory, "1h");
                 SqlClient client = cluster.openClient("sonmar")) {
             // Tiering is paused, so the cells are the stored ones.
-            assertThat(client.queryRows("EXPLAIN ANALYZE TABLE sales.store_totals").toString())
+            assertThat(client.queryRows("EXPLAIN ANALYZE TABLE sales.store_totals")
+                            .toString())
                     .contains("a summary");
             client.execute("SET sonmar.idempotency_key = 'transaction'");
             client.execute(StoredFeatureWriter.KEYED_TRANSACTION);
@@ -144,14 +145,16 @@ class StoredClusterTest {
                     .isEqualTo("2");
 
             for (String procedure : List.of("resume_tiering", "tier", "compact", "expire")) {
-                client.execute("CALL sonmar.%1$s('sales.visits'); CALL sonmar.%1$s('sales.orders')".formatted(procedure));
+                client.execute(
+                        "CALL sonmar.%1$s('sales.visits'); CALL sonmar.%1$s('sales.orders')".formatted(procedure));
             }
             assertFeatures(cluster, client);
 
             client.execute("INSERT INTO sales.orders (id, version) VALUES (1, 6)");
             assertThat(client.queryRows("SELECT total, status FROM sales.orders WHERE id = 1"))
                     .containsExactly(List.of("7", "new"));
-            assertThat(client.execute("DELETE FROM sales.visits WHERE store_id > 0")).isEqualTo(1475);
+            assertThat(client.execute("DELETE FROM sales.visits WHERE store_id > 0"))
+                    .isEqualTo(1475);
             assertThat(client.queryRows("SELECT store_id, count FROM sales.store_totals"))
                     .containsExactly(List.of("0", "425"));
         }

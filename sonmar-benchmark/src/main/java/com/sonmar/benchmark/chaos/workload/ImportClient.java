@@ -1,9 +1,15 @@
 package com.sonmar.benchmark.chaos.workload;
 
+import com.sonmar.archive.parquet.ParquetFileWriter;
 import com.sonmar.benchmark.chaos.history.Assertion;
 import com.sonmar.benchmark.chaos.history.Interval;
 import com.sonmar.benchmark.data.Micros;
 import com.sonmar.benchmark.target.HistoryImport;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.type.DataType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,12 +21,6 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import com.sonmar.archive.parquet.ParquetFileWriter;
-import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.LongVector;
-import com.sonmar.common.schema.Column;
-import com.sonmar.common.type.DataType;
-import com.sonmar.common.error.SonmarException;
 
 /** Runs {@code sonmar import} on a directory that gains a file after each success, so each run also repeats all earlier files. One thread uses it. */
 final class ImportClient {
@@ -70,7 +70,10 @@ final class ImportClient {
         int expectedFileCount = acknowledgedFileCount + (hasFailed && lines.size() > acknowledgedFileCount ? 1 : 0);
         String expected = LongStream.rangeClosed(1, expectedFileCount)
                 .mapToObj(number -> "%d,%d,%d"
-                        .formatted(number, FILE_ROW_COUNT, LongStream.range(0, FILE_ROW_COUNT).sum()))
+                        .formatted(
+                                number,
+                                FILE_ROW_COUNT,
+                                LongStream.range(0, FILE_ROW_COUNT).sum()))
                 .collect(Collectors.joining(" "));
         assertions.accept(new Assertion(
                 Assertion.Subject.IMPORT, Interval.endNow(startMicros), query, expected, String.join(" ", lines)));
@@ -80,7 +83,8 @@ final class ImportClient {
         ParquetFileWriter writer = new ParquetFileWriter(List.of(
                 new Column(1, "file_number", DataType.BIGINT, false), new Column(2, "amount", DataType.BIGINT, false)));
         writer.writeRowGroup(Batch.of(
-                LongVector.of(LongStream.generate(() -> number).limit(FILE_ROW_COUNT).toArray()),
+                LongVector.of(
+                        LongStream.generate(() -> number).limit(FILE_ROW_COUNT).toArray()),
                 LongVector.of(LongStream.range(0, FILE_ROW_COUNT).toArray())));
         Files.write(Files.createDirectories(directory).resolve(number + ".parquet"), writer.finishFile());
     }

@@ -1,6 +1,5 @@
 package com.sonmar.benchmark.chaos.workload;
 
-import com.sonmar.benchmark.target.HistoryImport;
 import com.google.common.collect.Iterables;
 import com.sonmar.benchmark.chaos.history.Assertion;
 import com.sonmar.benchmark.chaos.history.History;
@@ -10,6 +9,7 @@ import com.sonmar.benchmark.chaos.history.Query;
 import com.sonmar.benchmark.chaos.history.StoredRow;
 import com.sonmar.benchmark.chaos.history.Table;
 import com.sonmar.benchmark.data.Micros;
+import com.sonmar.benchmark.target.HistoryImport;
 import com.sonmar.common.concurrent.Futures;
 import java.sql.SQLException;
 import java.time.Duration;

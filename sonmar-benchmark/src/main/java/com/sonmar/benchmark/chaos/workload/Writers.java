@@ -85,7 +85,8 @@ final class Writers {
         Write.Effect effect =
                 pickOne(random, Write.Effect.INSERT, Write.Effect.INSERT, Write.Effect.UPDATE, Write.Effect.DELETE);
         Method method = switch (effect) {
-            case INSERT -> pickOne(random, Method.STATEMENT, Method.ON_CONFLICT, Method.TRANSACTION, Method.COPY, Method.HTTP);
+            case INSERT ->
+                pickOne(random, Method.STATEMENT, Method.ON_CONFLICT, Method.TRANSACTION, Method.COPY, Method.HTTP);
             case DELETE -> pickOne(random, Method.STATEMENT, Method.TRANSACTION, Method.HTTP);
             default -> Method.STATEMENT;
         };
