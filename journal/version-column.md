@@ -32,6 +32,7 @@ partial changes independent of their order; that needs a version for each column
 | Skip them | The first design. It [lost acknowledged values](bugs/unordered-partial-update-is-skipped.md). |
 | A version for each column, and a hidden table of early updates | Not built. Every write would read that state, also on a table that never gets a partial update, and the early values would have to follow `ALTER TABLE` and erasure. |
 | Sort each write, and refuse the updates whose values would be lost | **Chosen.** It needs no read and no stored state beyond those of an update. It cannot detect a whole row that arrives after a later partial update. |
+| A version for each column, only for the keys that partial updates change | **Added** for [such rows](bugs/whole-row-after-partial-update-is-skipped.md). A newer whole row reads no more than before. |
 
 ## Open
 

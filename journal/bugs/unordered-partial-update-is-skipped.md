@@ -6,6 +6,5 @@
 - **Fix:** A write applies each key's changes in version order, and skips an update only if no value is lost. It refuses any other with `23000`, also in a replay. A Kafka task moves those records to its error table, in the batch's commit.
   A retry with a committed idempotency key stays a duplicate.
 - **Cost:** An update that a stored later change has really superseded is refused too, as is one after a delete, and an HTTP request fails whole. A Kafka batch with such records is decoded and evaluated again.
-- **Open:** A whole row or a delete that arrives after a partial update with a later version is still skipped, although that update replaces only some of its values. It cannot be told from one that a whole row has superseded.
+- **Later:** [A whole row or a delete after a later partial update](whole-row-after-partial-update-is-skipped.md) was still skipped.
 - **Test:** `VersionColumnTest.partialUpdateOutOfOrderIsRefused`, `partialUpdatesOfOneRequestApplyInAnyOrder`, `concurrentPartialUpdatesAreAppliedOrRefused` and `retryOfAnOvertakenUpdateIsADuplicate`; the versioned table of `KafkaSourceTest`.
-  `wholeRowAfterALaterPartialUpdateIsAppliedOrRefused` is expected to fail.

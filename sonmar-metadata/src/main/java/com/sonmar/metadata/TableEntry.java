@@ -2,6 +2,7 @@ package com.sonmar.metadata;
 
 import com.google.common.collect.Streams;
 import com.sonmar.common.schema.CatalogObject.IdleGroup;
+import com.sonmar.common.schema.DeletedKeys;
 import com.sonmar.common.schema.TableDefinition;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +22,10 @@ public record TableEntry(
         List<Long> startPositions,
         @Nullable ArchivePointer archive,
         boolean tieringPaused) {
+    public TableEntry {
+        definition = DeletedKeys.upgradeDefinition(definition);
+    }
+
     public TableEntry withArchive(ArchivePointer newArchive) {
         return new TableEntry(definition, startPositions, newArchive, tieringPaused);
     }

@@ -39,6 +39,8 @@ final class ExpiredVersionWriter {
     private final TieringContext context;
     private final LogClient log;
     private final TableDefinition table;
+
+    /** Only its key and its version. */
     private final TableDefinition deletedKeys;
 
     /** The sorted hashes of the keys that were deleted between the snapshot and {@code positions}. */
@@ -53,7 +55,8 @@ final class ExpiredVersionWriter {
         this.context = context;
         log = context.log();
         table = base.definition();
-        deletedKeys = DeletedKeys.defineTable(table);
+        TableDefinition allColumns = DeletedKeys.defineTable(table);
+        deletedKeys = allColumns.withColumns(allColumns.columns().subList(0, table.primaryKey().size() + 1));
         positions = context.archive().loadCoverage(base).positions();
         readLaterDeletes();
     }

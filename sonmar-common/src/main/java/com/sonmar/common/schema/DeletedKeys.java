@@ -4,8 +4,9 @@ import com.sonmar.common.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** The hidden keyed table in which a table with a version column keeps the version of each key's last delete. */
+/** The hidden keyed table in which a table with a version column keeps the version of each key's last delete, or those of its partial updates. */
 public final class DeletedKeys {
     /** Far above every catalog version, and so above the ID of any other table. */
     private static final long ID_OFFSET = 1L << 50;
@@ -26,7 +27,7 @@ public final class DeletedKeys {
         return id >= ID_OFFSET;
     }
 
-    /** Its columns are those of the primary key of {@code versioned}, in that order, and then the version as an integer. */
+    /** Its columns are those of the primary key of {@code versioned}, in that order, then the version as an integer, and the versions of the columns. */
     public static TableDefinition defineTable(TableDefinition versioned) {
         List<Column> columns = new ArrayList<>();
         for (int keyColumn : versioned.primaryKey()) {
@@ -35,6 +36,7 @@ public final class DeletedKeys {
         }
         List<Integer> key = IntStream.range(0, columns.size()).boxed().toList();
         columns.add(new Column(columns.size() + 1, "version", DataType.BIGINT, false));
+        columns.add(defineColumnVersions(key.size()));
         return new TableDefinition(
                 toTableId(versioned.id()),
                 NAME_PREFIX + versioned.id(),
@@ -43,5 +45,17 @@ public final class DeletedKeys {
                 versioned.bucketCount(),
                 key,
                 null);
+    }
+
+    /** Adds the last column to such a table of release 0.4.0, and returns any other {@code table} unchanged. */
+    public static TableDefinition upgradeDefinition(TableDefinition table) {
+        int keySize = table.primaryKey().size();
+        return isTableId(table.id()) && isTableName(table.name()) && table.columns().size() == keySize + 1
+                ? table.withColumns(Stream.concat(table.columns().stream(), Stream.of(defineColumnVersions(keySize))).toList())
+                : table;
+    }
+
+    private static Column defineColumnVersions(int keySize) {
+        return new Column(keySize + 2, "column_versions", DataType.BYTEA, true);
     }
 }

@@ -92,7 +92,7 @@ public final class BufferedChanges implements TableChanges {
             return List.of(this, new LaterWrites(services, rows, boundary, memory));
         }
         return rows.getTable().isVersioned()
-                ? List.of(this, new DeletedKeyChanges(services, this, memory))
+                ? List.of(this, new DeletedKeyChanges(services, this, rows, memory))
                 : List.of(this);
     }
 

@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,6 +123,13 @@ public final class BufferedRows {
             }
         });
         return conditionalWrites;
+    }
+
+    Stream<RowLoad> streamRowLoads() {
+        return writes.values().stream()
+                .map(write -> write instanceof ConditionalWrite conditional ? conditional.statement() : null)
+                .filter(RowLoad.class::isInstance)
+                .map(RowLoad.class::cast);
     }
 
     /** Makes the rows of all added writes visible to the following methods, with the columns of {@code layout}. */

@@ -15,6 +15,9 @@ import com.sonmar.ingest.format.InputRows;
 import com.sonmar.log.CommitCondition;
 import com.sonmar.log.entry.RowChanges;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.DataType;
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,19 +25,21 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of {@link DeletedKeys} for the deletes of a commit. They need no condition of their own: each commit that writes one
+ * The rows of {@link DeletedKeys} for the deletes and the partial updates of a commit. They need no condition of their own: each commit that writes one
  * also writes its key in the versioned table.
  */
 public final class DeletedKeyChanges implements TableChanges {
     private final EvaluationServices services;
     private final TableChanges versioned;
+    private final BufferedRows rows;
     private final WriteMemoryPool.Reservation memory;
     private @Nullable List<Part> sourceParts;
     private List<Part> parts = List.of();
 
-    public DeletedKeyChanges(EvaluationServices services, TableChanges versioned, WriteMemoryPool.Reservation memory) {
+    public DeletedKeyChanges(EvaluationServices services, TableChanges versioned, BufferedRows rows, WriteMemoryPool.Reservation memory) {
         this.services = services;
         this.versioned = versioned;
+        this.rows = rows;
         this.memory = memory.createChild();
     }
 
@@ -73,22 +78,28 @@ public final class DeletedKeyChanges implements TableChanges {
     private List<Part> buildParts(List<Part> versionedParts) {
         TableDefinition table =
                 DeletedKeys.defineTable(versionedParts.getFirst().table());
-        Map<RowKey, Long> versionsByKey = new LinkedHashMap<>();
+        Map<RowKey, ByteString> columnVersions = new HashMap<>();
+        rows.streamRowLoads().forEach(load -> columnVersions.putAll(load.getColumnVersions()));
+        Map<RowKey, DeletedKeyEntry> entriesByKey = new LinkedHashMap<>();
         for (Part part : versionedParts) {
             RowChanges changes = part.getChanges();
             for (int row = 0; row < changes.getRowCount(); row++) {
-                if (changes.isDelete(row)
-                        && KeyVersions.findVersion(part.table(), new RowReference(changes.rows(), row))
-                                instanceof Long version) {
-                    versionsByKey.put(RowKey.of(part.table(), changes.rows(), row), version);
-                } else if (!versionsByKey.isEmpty()) {
-                    versionsByKey.remove(RowKey.of(part.table(), changes.rows(), row));
+                boolean isDelete = changes.isDelete(row);
+                if (!isDelete && entriesByKey.isEmpty() && columnVersions.isEmpty()) {
+                    continue;
+                }
+                RowKey key = RowKey.of(part.table(), changes.rows(), row);
+                if ((isDelete || columnVersions.containsKey(key))
+                        && KeyVersions.findVersion(part.table(), new RowReference(changes.rows(), row)) instanceof Long version) {
+                    entriesByKey.put(key, new DeletedKeyEntry(version, isDelete ? null : columnVersions.get(key)));
+                } else {
+                    entriesByKey.remove(key);
                 }
             }
         }
         PartBuilder builder = services.createPartBuilder(table, memory);
-        for (List<Map.Entry<RowKey, Long>> entries :
-                Iterables.partition(versionsByKey.entrySet(), Batch.TARGET_ROW_COUNT)) {
+        for (List<Map.Entry<RowKey, DeletedKeyEntry>> entries :
+                Iterables.partition(entriesByKey.entrySet(), Batch.TARGET_ROW_COUNT)) {
             List<Vector> columns = new ArrayList<>();
             for (int column : table.primaryKey()) {
                 VectorBuilder values = new VectorBuilder(table.getColumnType(column), entries.size());
@@ -97,7 +108,10 @@ public final class DeletedKeyChanges implements TableChanges {
                 columns.add(values.build());
             }
             columns.add(LongVector.of(
-                    entries.stream().mapToLong(Map.Entry::getValue).toArray()));
+                    entries.stream().mapToLong(entry -> entry.getValue().version()).toArray()));
+            VectorBuilder encodedVersions = new VectorBuilder(DataType.BYTEA, entries.size());
+            entries.forEach(entry -> encodedVersions.appendObject(entry.getValue().columnVersions()));
+            columns.add(encodedVersions.build());
             builder.add(new InputRows(new Batch(columns, entries.size()), null));
         }
         return builder.finish();

@@ -52,7 +52,7 @@ final class KeyReplay {
     interface Listener extends Consumer<PendingKey> {}
 
     /** What some keys have at a cut. */
-    private record StoredKeys(Map<RowKey, RowReference> rows, Map<RowKey, Long> deletedVersions) {}
+    private record StoredKeys(Map<RowKey, RowReference> rows, Map<RowKey, DeletedKeyEntry> entries) {}
 
     /** The outputs of the writes that were evaluated again so far. */
     private record ReplayInput(TableDefinition table, Map<RowKey, PendingKey> keys, Set<RowKey> advancedKeys)
@@ -65,6 +65,11 @@ final class KeyReplay {
         @Override
         public @Nullable Long findVersion(RowKey key) {
             return table.isVersioned() ? requireNonNull(keys.get(key)).findOutputVersion(table) : null;
+        }
+
+        @Override
+        public @Nullable DeletedKeyEntry findEntry(RowKey key) {
+            return requireNonNull(keys.get(key)).findInputEntry();
         }
 
         @Override
@@ -159,7 +164,7 @@ final class KeyReplay {
                                 write.cut()::getPinnedCut,
                                 writtenKeys,
                                 (batchKeys, stored) -> batchKeys.forEach(key -> key.setInput(
-                                        stored.rows.get(key.getKey()), stored.deletedVersions.get(key.getKey())))));
+                                        stored.rows.get(key.getKey()), stored.entries.get(key.getKey())))));
                     }
                 });
     }
@@ -171,14 +176,14 @@ final class KeyReplay {
         List<RowKey> rowKeys = Lists.transform(keys, PendingKey::getKey);
         EvaluationServices services = writes.firstEntry().getValue().cut().getServices();
         CutEvaluator reader = CutEvaluator.createReader(services, table, pendingTables, cut);
-        Map<RowKey, Long> deletedVersions =
-                table.isVersioned() ? KeyVersions.readDeletedVersions(reader, rowKeys) : Map.of();
+        Map<RowKey, DeletedKeyEntry> entries =
+                table.isVersioned() ? KeyVersions.readDeletedKeys(reader, rowKeys) : Map.of();
         new StoredRowReader(reader)
                 .forEachRowBatch(rowKeys, rowKeys, readsHiddenColumns, memory, (batchRowKeys, rows) -> {
                     List<PendingKey> batchKeys = batchRowKeys.stream()
                             .map(key -> requireNonNull(pendingByKey.get(key)))
                             .toList();
-                    consumer.accept(batchKeys, new StoredKeys(rows, deletedVersions));
+                    consumer.accept(batchKeys, new StoredKeys(rows, entries));
                     batchKeys.forEach(PendingKey::releaseRows);
                 });
     }
@@ -191,8 +196,8 @@ final class KeyReplay {
         Map<RowKey, List<Integer>> earlierIndexes = new HashMap<>();
         for (PendingKey key : keys) {
             RowReference row = stored.rows.get(key.getKey());
-            Long deletedVersion = stored.deletedVersions.get(key.getKey());
-            if (key.hasInput(row, deletedVersion)) {
+            DeletedKeyEntry entry = stored.entries.get(key.getKey());
+            if (key.hasInput(row, entry)) {
                 continue;
             }
             if (forbidsReplay(key)) {
@@ -207,7 +212,7 @@ final class KeyReplay {
                 earlierIndexes.put(key.getKey(), List.copyOf(key.getWriteIndexes()));
             }
             addToRowCounts(key, -1);
-            key.restartFrom(row, deletedVersion);
+            key.restartFrom(row, entry);
         }
         Set<RowKey> advancedKeys = new HashSet<>();
         if (!staleKeys.isEmpty()) {

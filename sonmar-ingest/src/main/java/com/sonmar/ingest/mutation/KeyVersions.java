@@ -13,6 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.type.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and compares the versions of keys in a table with a version column. A deleted key has the version of its delete. */
@@ -25,9 +28,8 @@ final class KeyVersions {
         List<RowKey> unwrittenKeys =
                 keys.stream().filter(key -> !buffered.hasKey(key)).toList();
         Map<RowKey, Long> versions = new StoredRowReader(cut).readIntegers(unwrittenKeys, getColumn(table));
-        versions.putAll(readDeletedVersions(
-                cut,
-                unwrittenKeys.stream().filter(key -> !versions.containsKey(key)).toList()));
+        readDeletedKeys(cut, unwrittenKeys.stream().filter(key -> !versions.containsKey(key)).toList())
+                .forEach((key, entry) -> versions.put(key, entry.version()));
         for (RowKey key : keys) {
             if (buffered.findChange(key) instanceof KeyChange change
                     && findVersion(table, change.toReference()) instanceof Long version) {
@@ -37,8 +39,8 @@ final class KeyVersions {
         return versions;
     }
 
-    /** Returns the versions of the last deletes of {@code keys} at {@code cut}. */
-    static Map<RowKey, Long> readDeletedVersions(CutEvaluator cut, List<RowKey> keys) {
+    /** Returns the rows of {@code keys} in {@link DeletedKeys} at {@code cut}. */
+    static Map<RowKey, DeletedKeyEntry> readDeletedKeys(CutEvaluator cut, List<RowKey> keys) {
         long tableId = cut.getTable().id();
         if (keys.isEmpty() || cut.getPendingTables().emptiedIds().contains(tableId)) {
             return Map.of();
@@ -49,8 +51,18 @@ final class KeyVersions {
                 .map(TableEntry::definition)
                 .map(deleted -> new StoredRowReader(CutEvaluator.createReader(
                                 cut.getServices(), deleted, PendingTables.NONE, cut::getPinnedCut))
-                        .readIntegers(keys, deleted.primaryKey().size()))
+                        .readValues(
+                                keys,
+                                IntStream.range(deleted.primaryKey().size(), deleted.columns().size()).boxed().toList(),
+                                row -> toEntry(row, deleted.primaryKey().size())))
                 .orElse(Map.of());
+    }
+
+    private static DeletedKeyEntry toEntry(RowReference row, int keySize) {
+        List<Vector> columns = row.batch().columns();
+        return new DeletedKeyEntry(
+                ((LongVector) columns.get(keySize)).values()[row.row()],
+                (ByteString) columns.getLast().getObject(row.row()));
     }
 
     /** Returns null for the delete of a SQL statement before {@link #omitStaleChanges}. */

@@ -17,6 +17,11 @@ public interface KeyedStatement {
             return null;
         }
 
+        /** Returns the stored entry of {@code key}, without the transaction's changes. */
+        default @Nullable DeletedKeyEntry findEntry(RowKey key) {
+            return null;
+        }
+
         /** Notes that the change of {@code key} gets a later version than its statement computed. */
         default void recordAdvancedVersion(RowKey key) {}
     }

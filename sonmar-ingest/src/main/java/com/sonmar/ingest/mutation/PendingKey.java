@@ -26,8 +26,8 @@ final class PendingKey {
     /** Replaces {@code inputRow} after {@link #releaseRows}. */
     private @Nullable HashCode inputDigest;
 
-    /** The version of the delete that has left the key without {@code inputRow}, in a table with a version column. */
-    private @Nullable Long deletedVersion;
+    /** What a table with a version column has for the key beside {@code inputRow}. */
+    private @Nullable DeletedKeyEntry inputEntry;
 
     /** {@code writeIndexes} is not empty. */
     PendingKey(RowKey key, RowReference keyColumns, List<Integer> writeIndexes, int endIndex) {
@@ -63,8 +63,8 @@ final class PendingKey {
     }
 
     /** Records the row that the evaluation started from; null if the key had none. */
-    void setInput(@Nullable RowReference row, @Nullable Long newDeletedVersion) {
-        deletedVersion = newDeletedVersion;
+    void setInput(@Nullable RowReference row, @Nullable DeletedKeyEntry newEntry) {
+        inputEntry = newEntry;
         hasKnownInput = true;
         inputRow = row;
         inputDigest = null;
@@ -80,15 +80,15 @@ final class PendingKey {
     }
 
     /** Returns whether the evaluation is known to have started from a row with the values of {@code row}. Requires released rows. */
-    boolean hasInput(@Nullable RowReference row, @Nullable Long otherDeletedVersion) {
+    boolean hasInput(@Nullable RowReference row, @Nullable DeletedKeyEntry otherEntry) {
         return hasKnownInput
-                && Objects.equals(deletedVersion, otherDeletedVersion)
+                && Objects.equals(inputEntry, otherEntry)
                 && Objects.equals(inputDigest, row == null ? null : row.computeDigest());
     }
 
     /** Discards the evaluation, and starts another one from {@code row}. */
-    void restartFrom(@Nullable RowReference row, @Nullable Long newDeletedVersion) {
-        setInput(row, newDeletedVersion);
+    void restartFrom(@Nullable RowReference row, @Nullable DeletedKeyEntry newEntry) {
+        setInput(row, newEntry);
         writeIndexes = new ArrayList<>(1);
         lastChange = null;
     }
@@ -109,7 +109,15 @@ final class PendingKey {
     @Nullable
     Long findOutputVersion(TableDefinition table) {
         RowReference row = lastChange == null ? inputRow : lastChange.toReference();
-        return row == null ? deletedVersion : KeyVersions.findVersion(table, row);
+        if (row != null) {
+            return KeyVersions.findVersion(table, row);
+        }
+        return inputEntry == null ? null : inputEntry.version();
+    }
+
+    @Nullable
+    DeletedKeyEntry findInputEntry() {
+        return inputEntry;
     }
 
     /** Returns the net change since {@link #restartFrom}. If no write has matched, it writes the stored row or its absence again. */

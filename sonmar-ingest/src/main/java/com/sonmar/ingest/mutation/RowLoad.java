@@ -20,7 +20,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import com.sonmar.common.type.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,20 +47,36 @@ public final class RowLoad implements KeyedStatement {
     /** -1 if the table has none. */
     private final int versionColumn;
 
+    /** The encoded {@link ColumnVersions} that the latest evaluation gives keys. */
+    private final Map<RowKey, ByteString> columnVersionsByKey = new HashMap<>();
+
+    /** The transaction's loads of the table before this one, from {@link #evaluateAll} on. */
+    private Supplier<Stream<RowLoad>> earlierLoads = Stream::empty;
+
     private int givenRowCount;
 
     /** @param index the position among all given rows */
-    private record GivenRow(InputRows input, int row, int index) {
+    record GivenRow(InputRows input, int row, int index) {
+        /** Returns null unless it is a partial update. */
+        @Nullable
+        BitSet findUpdatedColumns() {
+            return input.findUpdatedColumns(row);
+        }
+
+        long getVersion(int versionColumn) {
+            return requireNonNull((Long) input.rows().getColumn(versionColumn).getObject(row));
+        }
+
         KeyChange toChange() {
             return new KeyChange(input.rows(), row, input.isDelete(row));
         }
     }
 
     /** The net change of a key: {@code base}, with the values of {@code updates} in order. */
-    private record NetChange(KeyChange base, List<GivenRow> updates) {
+    record NetChange(KeyChange base, List<GivenRow> updates) {
         RowReference findValue(int column) {
             for (GivenRow update : updates.reversed()) {
-                if (requireNonNull(update.input.findUpdatedColumns(update.row)).get(column)) {
+                if (requireNonNull(update.findUpdatedColumns()).get(column)) {
                     return update.toChange().toReference();
                 }
             }
@@ -100,11 +120,18 @@ public final class RowLoad implements KeyedStatement {
             RowValidator validator = new RowValidator(table);
             cut.runPlan(source, batch -> addRows(validator.validate(new InputRows(batch, null))));
         }
+        earlierLoads = () -> buffered.streamRowLoads().takeWhile(load -> load != this);
         List<GivenRow> refusedUpdates = new ArrayList<>();
         for (List<RowKey> keys : Iterables.partition(rowsByKey.keySet(), StoredRowReader.MAX_KEYS_PER_READ)) {
             Map<RowKey, Long> versions = table.isVersioned() ? KeyVersions.readVersions(cut, buffered, keys) : Map.of();
+            Map<RowKey, DeletedKeyEntry> entries = KeyVersions.readDeletedKeys(
+                    cut,
+                    keys.stream()
+                            .filter(key -> versions.get(key) instanceof Long version && dependsOnColumnVersions(key, version))
+                            .toList());
             List<RowKey> readKeys = keys.stream()
-                    .filter(key -> !buffered.hasKey(key) && hasUpdate(key))
+                    .filter(key -> !buffered.hasKey(key)
+                            && (hasUpdate(key) || (entries.get(key) instanceof DeletedKeyEntry entry && entry.columnVersions() != null)))
                     .toList();
             new StoredRowReader(cut)
                     .forEachRowBatch(
@@ -117,6 +144,7 @@ public final class RowLoad implements KeyedStatement {
                                     new VersionedInput(
                                             key -> buffered.hasKey(key) ? buffered.findRow(key) : rows.get(key),
                                             versions),
+                                    entries::get,
                                     output,
                                     refusedUpdates));
         }
@@ -127,8 +155,30 @@ public final class RowLoad implements KeyedStatement {
     public void evaluateKeys(CutEvaluator cut, List<RowKey> keys, InputLookup input, Consumer<InputRows> output) {
         List<GivenRow> refusedUpdates = new ArrayList<>();
         // An INSERT has only whole rows, and the caller may advance a version that a concurrent write has overtaken.
-        foldKeys(keys, source == null ? input : new VersionedInput(input, Map.of()), output, refusedUpdates);
+        foldKeys(
+                keys,
+                source == null ? input : new VersionedInput(input, readVersionsToMerge(keys, input)),
+                input::findEntry,
+                output,
+                refusedUpdates);
         checkNoneRefused(refusedUpdates);
+    }
+
+    /** Returns the versions of those of {@code keys} whose rows an INSERT may have to merge with. */
+    private Map<RowKey, Long> readVersionsToMerge(List<RowKey> keys, InputLookup input) {
+        Map<RowKey, Long> versions = new HashMap<>();
+        for (RowKey key : keys) {
+            if (input.findEntry(key) instanceof DeletedKeyEntry entry
+                    && entry.columnVersions() != null
+                    && input.findVersion(key) instanceof Long version) {
+                versions.put(key, version);
+            }
+        }
+        return versions.isEmpty() || traceVersion().listTimedBranches().isEmpty() ? versions : Map.of();
+    }
+
+    Map<RowKey, ByteString> getColumnVersions() {
+        return columnVersionsByKey;
     }
 
     @Override
@@ -158,18 +208,32 @@ public final class RowLoad implements KeyedStatement {
 
     private boolean hasUpdate(RowKey key) {
         return requireNonNull(rowsByKey.get(key)).stream()
-                .anyMatch(given -> given.input.findUpdatedColumns(given.row) != null);
+                .anyMatch(given -> given.findUpdatedColumns() != null);
+    }
+
+    private boolean dependsOnColumnVersions(RowKey key, long currentVersion) {
+        return hasUpdate(key) || requireNonNull(rowsByKey.get(key)).stream().anyMatch(given -> getVersion(given) <= currentVersion);
+    }
+
+    /** Returns the column versions that {@code key} has after the earlier loads. Only a transaction with one load has partial updates. */
+    private @Nullable ByteString findColumnVersions(RowKey key, @Nullable DeletedKeyEntry entry) {
+        return entry == null || entry.columnVersions() == null
+                ? null
+                : earlierLoads.get()
+                        .map(load -> load.columnVersionsByKey.get(key))
+                        .filter(Objects::nonNull)
+                        .reduce(entry.columnVersions(), (_, later) -> later);
     }
 
     /** Adds the updates that it must refuse to {@code refusedUpdates}. */
     private void foldKeys(
-            List<RowKey> keys, InputLookup input, Consumer<InputRows> output, List<GivenRow> refusedUpdates) {
+            List<RowKey> keys, InputLookup input, Function<RowKey, @Nullable DeletedKeyEntry> entries, Consumer<InputRows> output, List<GivenRow> refusedUpdates) {
         SizePartitioner<NetChange> changes = new SizePartitioner<>(
                 SizePartitioner.MAX_BATCH_BYTES,
                 NetChange::getSizeInBytes,
                 batch -> output.accept(gatherChanges(batch)));
         for (RowKey key : keys) {
-            if (foldRows(key, input, refusedUpdates) instanceof NetChange change) {
+            if (foldRows(key, input, entries.apply(key), refusedUpdates) instanceof NetChange change) {
                 checkRowSize(change);
                 changes.addElement(change);
             }
@@ -178,39 +242,19 @@ public final class RowLoad implements KeyedStatement {
     }
 
     /** Applies the key's rows in the order of their versions, and then of the input. Returns null if no row has an effect. */
-    private @Nullable NetChange foldRows(RowKey key, InputLookup input, List<GivenRow> refusedUpdates) {
+    private @Nullable NetChange foldRows(
+            RowKey key, InputLookup input, @Nullable DeletedKeyEntry entry, List<GivenRow> refusedUpdates) {
         List<GivenRow> rows = requireNonNull(rowsByKey.get(key));
         if (versionColumn >= 0 && rows.size() > 1) {
             rows.sort(Comparator.comparingLong(this::getVersion));
         }
-        Long currentVersion = input.findVersion(key);
-        NetChange change = null;
-        List<GivenRow> skippedUpdates = new ArrayList<>();
-        for (GivenRow given : rows) {
-            Long version = versionColumn < 0 ? null : getVersion(given);
-            int order = version == null || currentVersion == null ? 1 : version.compareTo(currentVersion);
-            if (given.input.findUpdatedColumns(given.row) == null) {
-                if (order >= 0) {
-                    change = new NetChange(given.toChange(), new ArrayList<>());
-                    currentVersion = version;
-                    skippedUpdates.clear();
-                }
-                continue;
-            }
-            NetChange target = change == null ? findStoredRow(key, input) : change;
-            boolean hasRow = target != null && !target.base.isDelete();
-            if (hasRow && order >= 0) {
-                change = requireNonNull(target);
-                change.updates.add(given);
-                currentVersion = version;
-            } else if (version != null && (hasRow || order > 0)) {
-                // Otherwise a delete supersedes the update, or the table has only the order of arrival.
-                skippedUpdates.add(given);
-            }
-        }
-        if (!skippedUpdates.isEmpty()
-                && !hasValuesOf(change == null ? findStoredRow(key, input) : change, skippedUpdates)) {
-            refusedUpdates.addAll(skippedUpdates);
+        KeyFold fold = new KeyFold(table, input.apply(key), input.findVersion(key), findColumnVersions(key, entry));
+        rows.forEach(given -> fold.addRow(given, versionColumn < 0 ? null : getVersion(given)));
+        NetChange change = fold.finishChange(refusedUpdates);
+        if (!(fold.encodeColumnVersions() instanceof ByteString encoded)) {
+            columnVersionsByKey.remove(key);
+        } else if (columnVersionsByKey.put(key, encoded) == null) {
+            memory.reserve(RowKey.ESTIMATED_BYTES + encoded.bytes().length);
         }
         return change;
     }
@@ -249,47 +293,30 @@ public final class RowLoad implements KeyedStatement {
     }
 
     private long getVersion(GivenRow given) {
-        return requireNonNull((Long) given.input.rows().getColumn(versionColumn).getObject(given.row));
+        return given.getVersion(versionColumn);
     }
 
-    private static @Nullable NetChange findStoredRow(RowKey key, InputLookup input) {
-        return input.apply(key) instanceof RowReference stored
-                ? new NetChange(new KeyChange(stored.batch(), stored.row(), false), new ArrayList<>())
-                : null;
-    }
-
-    /** Returns whether {@code result} is a row that {@code skippedUpdates}, before its own updates, would not have changed. */
-    private boolean hasValuesOf(@Nullable NetChange result, List<GivenRow> skippedUpdates) {
-        if (result == null || result.base.isDelete()) {
-            return false;
-        }
-        NetChange complete = new NetChange(
-                result.base,
-                Stream.concat(skippedUpdates.stream(), result.updates.stream()).toList());
-        return IntStream.range(0, table.columns().size())
-                .allMatch(column -> column == versionColumn
-                        || Objects.equals(complete.getObject(column), result.getObject(column)));
-    }
-
-    /** A row has one version for all its columns, so nothing tells whether a later change has replaced the values of a late update. */
+    /** Refuses the late changes of one kind: partial updates, or deletes. */
     private void checkNoneRefused(List<GivenRow> refusedUpdates) {
         if (refusedUpdates.isEmpty()) {
             return;
         }
         GivenRow first = Collections.min(refusedUpdates, Comparator.comparingInt(GivenRow::index));
         BitSet rowIndexes = new BitSet();
-        refusedUpdates.forEach(update -> rowIndexes.set(update.index));
+        boolean isDelete = first.toChange().isDelete();
+        refusedUpdates.stream().filter(given -> given.toChange().isDelete() == isDelete).forEach(given -> rowIndexes.set(given.index));
         throw new RefusedUpdateException(
                 SqlState.INTEGRITY_CONSTRAINT_VIOLATION,
-                "row %d, column \"%s\", value \"%s\": key (%s) of table \"%s\" has a later version or no row; send the partial updates of a key in order, or send whole rows"
+                "row %d, column \"%s\", value \"%s\": key (%s) of table \"%s\" has %s"
                         .formatted(
                                 first.index + 1,
                                 table.columns().get(versionColumn).name(),
                                 new TextFormat("UTC")
                                         .format(new Value(table.getColumnType(versionColumn), getVersion(first))),
                                 RowKey.of(table, first.input.rows(), first.row).formatValues(table),
-                                table.name()),
-                "the key of this partial update has a later version or no row",
+                                table.name(),
+                                isDelete ? "a partial update with a later version; to delete the row, send at least that version" : "a later version or no row; send the partial updates of a key in order, or send whole rows"),
+                isDelete ? "the key of this delete has a partial update with a later version" : "the key of this partial update has a later version or no row",
                 rowIndexes);
     }
 

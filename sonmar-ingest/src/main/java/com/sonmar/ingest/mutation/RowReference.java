@@ -59,7 +59,8 @@ record RowReference(Batch batch, int row) {
         return hasher.hash();
     }
 
-    private static void hashValue(Hasher hasher, @Nullable Object value) {
+    /** {@link ColumnVersions} stores such hashes. */
+    static void hashValue(Hasher hasher, @Nullable Object value) {
         hasher.putBoolean(value == null);
         switch (value) {
             case null -> {}

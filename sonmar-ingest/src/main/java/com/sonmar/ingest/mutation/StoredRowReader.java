@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -45,19 +46,20 @@ final class StoredRowReader {
 
     /** Returns the value of {@code column}, which is held as an integer and is never NULL, for those of {@code keys} that have a row. */
     Map<RowKey, Long> readIntegers(List<RowKey> keys, int column) {
+        int keySize = table.primaryKey().size();
+        return readValues(keys, List.of(column), row -> ((LongVector) row.batch().getColumn(keySize)).values()[row.row()]);
+    }
+
+    /** Returns the result of {@code convert} for those of {@code keys} that have a row. It gets the key's columns, and then {@code columns}. */
+    <T> Map<RowKey, T> readValues(List<RowKey> keys, List<Integer> columns, Function<RowReference, T> convert) {
         List<Integer> keyColumns =
                 IntStream.range(0, table.primaryKey().size()).boxed().toList();
-        Map<RowKey, Long> values = new HashMap<>();
-        scanKeys(
-                keys,
-                Stream.concat(table.primaryKey().stream(), Stream.of(column)).toList(),
-                keyColumns,
-                rows -> {
-                    long[] integers = ((LongVector) rows.getColumn(keyColumns.size())).values();
-                    for (int row = 0; row < rows.rowCount(); row++) {
-                        values.put(RowKey.of(table, keyColumns, rows, row), integers[row]);
-                    }
-                });
+        Map<RowKey, T> values = new HashMap<>();
+        scanKeys(keys, Stream.concat(table.primaryKey().stream(), columns.stream()).toList(), keyColumns, rows -> {
+            for (int row = 0; row < rows.rowCount(); row++) {
+                values.put(RowKey.of(table, keyColumns, rows, row), convert.apply(new RowReference(rows, row)));
+            }
+        });
         return values;
     }
 

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** The table option {@code version_column}, and {@code "_op": "update"}. */
@@ -290,17 +289,98 @@ class VersionColumnTest extends TwoSessionFixture {
         assertRows("t", "1:3:later:b");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a row does not record that its version is that of a partial update",
-            withExceptions = AssertionError.class)
-    void wholeRowAfterALaterPartialUpdateIsAppliedOrRefused() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT 1", "CALL sonmar.tier('t')", "ALTER TABLE t RENAME a TO renamed"})
+    void wholeRowAfterALaterPartialUpdateReplacesTheOtherValues(String statement) throws SQLException {
         first.execute("INSERT INTO t VALUES (1, 1, 'a', 'b')");
-        postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 3, \"b\": \"B\"}");
+        postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 5, \"b\": \"B\"}");
+        first.execute(statement);
 
-        String reply = postEvents("t", JSON, "{\"id\": 1, \"v\": 2, \"a\": \"A\", \"b\": \"b\"}");
+        assertThat(first.execute("INSERT INTO t VALUES (1, 1, 'a', 'b')")).isZero();
+        assertThat(first.execute("INSERT INTO t VALUES (1, 3, 'A', 'late')")).isOne();
+        assertThat(first.execute("INSERT INTO t VALUES (1, 2, 'stale', 'stale')")).isZero();
+        assertRows("t", "1:5:A:B");
+    }
 
-        assertRows("t", reply.startsWith("200") ? "1:3:A:B" : "1:3:a:B");
+    /** Key 2 has a skipped update, key 3 a later whole row with the same values, and key 4 a correction by SQL. */
+    @Test
+    void lateWholeRowReplacesOnlyOlderValues() throws SQLException {
+        first.execute("INSERT INTO t SELECT id, 1, 'a', 'b' FROM generate_series(1, 4) id");
+        postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 2, \"a\": \"second\"}");
+        postEvents("t", JSON, formatEvents(1, 5, "\"_op\": \"update\", \"v\": 5, \"b\": \"B\""));
+        postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 2, \"v\": 4, \"a\": \"a\"}");
+        first.execute("INSERT INTO t VALUES (3, 5, 'a', 'B'); UPDATE t SET a = 'corrected' WHERE id = 4");
+
+        assertThat(postEvents("t", JSON, formatEvents(1, 5, "\"v\": 3, \"a\": \"A\", \"b\": \"late\""))).startsWith("200");
+        assertRows("t", "1:5:A:B 2:5:a:B 3:5:a:B 4:5:corrected:B");
+    }
+
+    @Test
+    void lateWholeRowIsMergedWithArchivedValuesOfAnyType() throws SQLException {
+        first.execute("""
+                DROP TABLE t;
+                CREATE TABLE t (id text PRIMARY KEY, v timestamptz, a text, b numeric, c numeric(30,2), d real, e interval, f jsonb, g int[], h bool, i numeric(5,1), j uuid)
+                  WITH (version_column = 'v');
+                INSERT INTO t (id, v) VALUES ('k', '2024-01-01')""");
+        postEvents("t", JSON, """
+                {"_op": "update", "id": "k", "v": "2024-03-01T00:00:00Z", "b": 1.50, "c": 2.5, "d": 0.1, "e": "1 mon 25:00", "f": {"y": 1.0, "x": 2}, \
+                "g": [1, null], "h": true, "i": 3, "j": "00000000-0000-0000-0000-000000000001"}""");
+        first.execute("CALL sonmar.tier('t'); ALTER TABLE t ADD added text");
+
+        first.execute("INSERT INTO t (id, v, a, added) VALUES ('k', '2024-02-01', 'A', 'late')");
+
+        assertRows("(SELECT a, b, c, added FROM t) t", "A:1.50:2.50:late");
+    }
+
+    @Test
+    void lateWholeRowsOfOneTransactionAreMergedAfterAConflict() throws SQLException {
+        first.execute("INSERT INTO t VALUES (1, 1, 'a', 'b')");
+        postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 5, \"b\": \"B\"}");
+
+        first.execute("BEGIN; INSERT INTO t VALUES (1, 2, 'second', 'late'); INSERT INTO t VALUES (1, 4, 'A', 'late')");
+        postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 6, \"b\": \"last\"}");
+        first.execute("COMMIT");
+        first.execute("INSERT INTO t VALUES (1, 3, 'stale', 'stale')");
+
+        assertRows("t", "1:6:A:last");
+    }
+
+    /** The larger requests stay staged after a conflict. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 3000})
+    void concurrentWholeRowsAndPartialUpdatesEndAsInVersionOrder(int keyCount) throws SQLException {
+        postEvents("t", JSON, formatEvents(0, keyCount, "\"v\": 0"));
+        String padding = "p".repeat(400);
+
+        TaskGroup.mapConcurrently(
+                List.of(List.of(11, 12, 13), List.of(9, 1, 4), List.of(2, 7, 3), List.of(5, 8, 6)),
+                4,
+                versions -> versions.stream()
+                        .map(version -> assertThat(postEvents("t", JSON, formatEvents(0, keyCount,
+                                        (version > 10 ? "\"_op\": \"update\"" : "\"a\": \"" + version + padding + "\"")
+                                                + ", \"v\": %1$d, \"b\": \"%1$d\"".formatted(version))))
+                                .startsWith("200"))
+                        .toList());
+
+        assertRows("(SELECT count(*), v, rtrim(a, 'p'), b FROM t GROUP BY 2, 3, 4) t", keyCount + ":13:9:13");
+    }
+
+    @Test
+    void deleteAfterALaterPartialUpdateIsRefused() throws SQLException {
+        first.execute("INSERT INTO t VALUES (1, 2, 'a', 'b')");
+        postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 5, \"b\": \"B\"}");
+        String delete = "{\"_op\": \"delete\", \"id\": 1, \"v\": %d}\n";
+
+        assertThat(postEvents("t", JSON, delete.formatted(1))).isEqualTo("200 {\"rows\":0}");
+        assertThat(postEvents("t", JSON, delete.formatted(3))).startsWith("400").contains("23000", "row 1", "key (id = 1)");
+        assertRows("t", "1:5:a:B");
+        assertThat(postEvents("t", JSON, delete.formatted(3) + "{\"id\": 1, \"v\": 4, \"a\": \"A\"}")).startsWith("200");
+        assertRows("t", "1:5:A:B");
+    }
+
+    /** Returns an event with {@code fields} for each ID from {@code startId} to {@code endId}, exclusive. */
+    private static String formatEvents(int startId, int endId, String fields) {
+        return IntStream.range(startId, endId).mapToObj(id -> "{\"id\": %d, %s}".formatted(id, fields)).collect(Collectors.joining("\n"));
     }
 
     @Test

@@ -1,0 +1,15 @@
+# A whole row or a delete after a later partial update was skipped
+
+- **Found by:** a review of [the fix for unordered partial updates](unordered-partial-update-is-skipped.md).
+- **How it showed:** After a row of version 1 and an update of `b` with version 3, a row of version 2 with a new `a` was acknowledged, and `a` kept its old value.
+  With random histories whose whole rows arrive late, 336 of 500 keys ended wrong on release 0.4.0.
+- **Cause:** A row had one version for all its columns, so nothing told a partial update from a whole row.
+- **Fix:** A partial update stores `ColumnVersions` in the table of deleted keys, in the same commit: the version of the key's last whole row, and that of each column that was updated since. A whole row at or above the first
+  replaces the columns that are not newer. Such a delete is refused with `23000`, since a row between it and the update may still arrive. The entry has a hash of its row, so no other write needs to read or clear it.
+  A replay compares the entry as well as the row. The catalog adds the column to the tables of 0.4.0 when it reads them.
+- **Rejected:** Refusing every late row of a key whose last change was partial. That refuses each redelivered row, and each backfill beside a stream of updates, which is what the option is for.
+- **Cost:** A partial update of such a table reads and writes a second row, which stays until a `TRUNCATE`. Medians of three alternating runs, on 32 cores at a load average above 100: a request of 1,000 updates took 44 to 68 ms before and 76 to 91 ms after;
+  one of a single update 12 to 15 and 13 to 17 ms; one of 1,000 whole rows 29 to 38 and 28 to 32 ms. A late row rewrites its key even if no value changes.
+- **Limit:** A row counts as whole at its version if release 0.4.0 wrote it, or after SQL has updated it, a column with a value was dropped, or retention has removed an earlier row of its key.
+- **Test:** `VersionColumnTest.wholeRowAfterALaterPartialUpdateReplacesTheOtherValues`, the three `lateWholeRow` tests, `concurrentWholeRowsAndPartialUpdatesEndAsInVersionOrder` and `deleteAfterALaterPartialUpdateIsRefused`; `StoredVersionsTest`.
+  The random histories had no wrong key among 9,500, through HTTP and `INSERT` at once, also in a table of 0.4.0.

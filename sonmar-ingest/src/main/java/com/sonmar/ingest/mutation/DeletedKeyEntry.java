@@ -1,0 +1,12 @@
+package com.sonmar.ingest.mutation;
+
+import com.sonmar.common.schema.DeletedKeys;
+import com.sonmar.common.type.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A key's row in {@link DeletedKeys}.
+ *
+ * @param columnVersions encoded {@link ColumnVersions}; null if a delete has written the entry
+ */
+record DeletedKeyEntry(long version, @Nullable ByteString columnVersions) {}
