@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 class TableEntryTest {
     @Test
     void deletedKeysOfAnEarlierReleaseGetTheirColumnVersions() {
-        List<Column> columns = List.of(new Column(1, "id", DataType.TEXT, false), new Column(2, "v", DataType.BIGINT, false));
+        List<Column> columns =
+                List.of(new Column(1, "id", DataType.TEXT, false), new Column(2, "v", DataType.BIGINT, false));
         TableDefinition versioned = new TableDefinition(1, "orders", columns, List.of(0), 4, List.of(0), null);
         TableDefinition stored = new TableDefinition(
                 DeletedKeys.toTableId(1),
@@ -23,7 +24,9 @@ class TableEntryTest {
                 List.of(0),
                 null);
 
-        assertThat(new TableEntry(stored, List.of(), null, false).definition()).isEqualTo(DeletedKeys.defineTable(versioned));
-        assertThat(new TableEntry(versioned, List.of(), null, false).definition()).isEqualTo(versioned);
+        assertThat(new TableEntry(stored, List.of(), null, false).definition())
+                .isEqualTo(DeletedKeys.defineTable(versioned));
+        assertThat(new TableEntry(versioned, List.of(), null, false).definition())
+                .isEqualTo(versioned);
     }
 }

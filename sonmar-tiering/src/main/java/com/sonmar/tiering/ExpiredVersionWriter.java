@@ -56,7 +56,8 @@ final class ExpiredVersionWriter {
         log = context.log();
         table = base.definition();
         TableDefinition allColumns = DeletedKeys.defineTable(table);
-        deletedKeys = allColumns.withColumns(allColumns.columns().subList(0, table.primaryKey().size() + 1));
+        deletedKeys = allColumns.withColumns(
+                allColumns.columns().subList(0, table.primaryKey().size() + 1));
         positions = context.archive().loadCoverage(base).positions();
         readLaterDeletes();
     }

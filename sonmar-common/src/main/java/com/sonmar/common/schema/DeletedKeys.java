@@ -50,8 +50,11 @@ public final class DeletedKeys {
     /** Adds the last column to such a table of release 0.4.0, and returns any other {@code table} unchanged. */
     public static TableDefinition upgradeDefinition(TableDefinition table) {
         int keySize = table.primaryKey().size();
-        return isTableId(table.id()) && isTableName(table.name()) && table.columns().size() == keySize + 1
-                ? table.withColumns(Stream.concat(table.columns().stream(), Stream.of(defineColumnVersions(keySize))).toList())
+        return isTableId(table.id())
+                        && isTableName(table.name())
+                        && table.columns().size() == keySize + 1
+                ? table.withColumns(Stream.concat(table.columns().stream(), Stream.of(defineColumnVersions(keySize)))
+                        .toList())
                 : table;
     }
 

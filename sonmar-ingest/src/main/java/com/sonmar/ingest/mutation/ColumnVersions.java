@@ -31,7 +31,8 @@ final class ColumnVersions {
     }
 
     /** Returns null if {@code encoded} belongs to another row than the one with {@code values}, by column index. */
-    static @Nullable ColumnVersions decode(TableDefinition table, ByteString encoded, IntFunction<@Nullable Object> values) {
+    static @Nullable ColumnVersions decode(
+            TableDefinition table, ByteString encoded, IntFunction<@Nullable Object> values) {
         ByteBuffer buffer = ByteBuffer.wrap(encoded.bytes());
         if (buffer.getLong() != hashRow(table, values)) {
             return null;
@@ -45,10 +46,12 @@ final class ColumnVersions {
 
     /** docs/storage-format.md has the format. */
     ByteString encode(IntFunction<@Nullable Object> values) {
-        ByteBuffer buffer = ByteBuffer.allocate(2 * Long.BYTES + versionsByColumnId.size() * (Integer.BYTES + Long.BYTES))
+        ByteBuffer buffer = ByteBuffer.allocate(
+                        2 * Long.BYTES + versionsByColumnId.size() * (Integer.BYTES + Long.BYTES))
                 .putLong(hashRow(table, values))
                 .putLong(baseVersion);
-        versionsByColumnId.forEach((columnId, version) -> buffer.putInt(columnId).putLong(version));
+        versionsByColumnId.forEach(
+                (columnId, version) -> buffer.putInt(columnId).putLong(version));
         return new ByteString(buffer.array());
     }
 

@@ -7,6 +7,8 @@ import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.schema.DeletedKeys;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.DataType;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.ingest.append.Part;
 import com.sonmar.ingest.append.PartBuilder;
@@ -15,10 +17,8 @@ import com.sonmar.ingest.format.InputRows;
 import com.sonmar.log.CommitCondition;
 import com.sonmar.log.entry.RowChanges;
 import com.sonmar.metadata.Catalog;
-import com.sonmar.common.type.ByteString;
-import com.sonmar.common.type.DataType;
-import java.util.HashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +36,11 @@ public final class DeletedKeyChanges implements TableChanges {
     private @Nullable List<Part> sourceParts;
     private List<Part> parts = List.of();
 
-    public DeletedKeyChanges(EvaluationServices services, TableChanges versioned, BufferedRows rows, WriteMemoryPool.Reservation memory) {
+    public DeletedKeyChanges(
+            EvaluationServices services,
+            TableChanges versioned,
+            BufferedRows rows,
+            WriteMemoryPool.Reservation memory) {
         this.services = services;
         this.versioned = versioned;
         this.rows = rows;
@@ -90,7 +94,8 @@ public final class DeletedKeyChanges implements TableChanges {
                 }
                 RowKey key = RowKey.of(part.table(), changes.rows(), row);
                 if ((isDelete || columnVersions.containsKey(key))
-                        && KeyVersions.findVersion(part.table(), new RowReference(changes.rows(), row)) instanceof Long version) {
+                        && KeyVersions.findVersion(part.table(), new RowReference(changes.rows(), row))
+                                instanceof Long version) {
                     entriesByKey.put(key, new DeletedKeyEntry(version, isDelete ? null : columnVersions.get(key)));
                 } else {
                     entriesByKey.remove(key);
@@ -107,10 +112,12 @@ public final class DeletedKeyChanges implements TableChanges {
                         entry -> values.appendObject(entry.getKey().values().get(column)));
                 columns.add(values.build());
             }
-            columns.add(LongVector.of(
-                    entries.stream().mapToLong(entry -> entry.getValue().version()).toArray()));
+            columns.add(LongVector.of(entries.stream()
+                    .mapToLong(entry -> entry.getValue().version())
+                    .toArray()));
             VectorBuilder encodedVersions = new VectorBuilder(DataType.BYTEA, entries.size());
-            entries.forEach(entry -> encodedVersions.appendObject(entry.getValue().columnVersions()));
+            entries.forEach(
+                    entry -> encodedVersions.appendObject(entry.getValue().columnVersions()));
             columns.add(encodedVersions.build());
             builder.add(new InputRows(new Batch(columns, entries.size()), null));
         }

@@ -32,12 +32,17 @@ final class KeyFold {
     private @Nullable ColumnVersions columnVersions;
 
     /** {@code stored} is null if the key has no row, or if neither a partial update nor {@code encodedVersions} needs it. */
-    KeyFold(TableDefinition table, @Nullable RowReference stored, @Nullable Long version, @Nullable ByteString encodedVersions) {
+    KeyFold(
+            TableDefinition table,
+            @Nullable RowReference stored,
+            @Nullable Long version,
+            @Nullable ByteString encodedVersions) {
         this.table = table;
         currentVersion = version;
         if (stored != null) {
             current = new NetChange(new KeyChange(stored.batch(), stored.row(), false), new ArrayList<>());
-            columnVersions = encodedVersions == null ? null : ColumnVersions.decode(table, encodedVersions, current::getObject);
+            columnVersions =
+                    encodedVersions == null ? null : ColumnVersions.decode(table, encodedVersions, current::getObject);
         }
     }
 
@@ -51,7 +56,8 @@ final class KeyFold {
             hasChanged = true;
             currentVersion = version;
             // A row that equals the stored one would not make the stored column versions void.
-            columnVersions = order == 0 && columnVersions != null ? new ColumnVersions(table, requireNonNull(version)) : null;
+            columnVersions =
+                    order == 0 && columnVersions != null ? new ColumnVersions(table, requireNonNull(version)) : null;
             discardEarlierChanges();
         } else if (columnVersions != null && version != null && version >= columnVersions.getBaseVersion()) {
             if (given.toChange().isDelete()) {
@@ -72,7 +78,8 @@ final class KeyFold {
         } else if (columnVersions != null) {
             // A late whole row must not replace the values that these have confirmed.
             for (GivenRow update : skippedUpdates) {
-                hasChanged |= columnVersions.addUpdate(requireNonNull(update.findUpdatedColumns()), update.getVersion(KeyVersions.getColumn(table)));
+                hasChanged |= columnVersions.addUpdate(
+                        requireNonNull(update.findUpdatedColumns()), update.getVersion(KeyVersions.getColumn(table)));
             }
         }
         return hasChanged ? current : null;
@@ -81,7 +88,9 @@ final class KeyFold {
     /** Returns null unless the result of {@link #finishChange} has column versions. */
     @Nullable
     ByteString encodeColumnVersions() {
-        return hasChanged && current != null && columnVersions != null ? columnVersions.encode(current::getObject) : null;
+        return hasChanged && current != null && columnVersions != null
+                ? columnVersions.encode(current::getObject)
+                : null;
     }
 
     private void addUpdate(GivenRow given, @Nullable Long version, int order) {
@@ -108,7 +117,10 @@ final class KeyFold {
         boolean isNewBase = version > versions.getBaseVersion();
         BitSet columns = versions.addWholeRow(version);
         Batch row = given.input().rows().slice(given.row(), given.row() + 1);
-        if (isNewBase || columns.stream().anyMatch(column -> !Objects.equals(target.getObject(column), row.getColumn(column).getObject(0)))) {
+        if (isNewBase
+                || columns.stream()
+                        .anyMatch(column -> !Objects.equals(
+                                target.getObject(column), row.getColumn(column).getObject(0)))) {
             target.updates().add(new GivenRow(new InputRows(row, null, new BitSet[] {columns}), 0, given.index()));
             hasChanged = true;
         }
@@ -126,7 +138,8 @@ final class KeyFold {
         }
         NetChange complete = new NetChange(
                 result.base(),
-                Stream.concat(skippedUpdates.stream(), result.updates().stream()).toList());
+                Stream.concat(skippedUpdates.stream(), result.updates().stream())
+                        .toList());
         int versionColumn = KeyVersions.getColumn(table);
         return IntStream.range(0, table.columns().size())
                 .allMatch(column -> column == versionColumn

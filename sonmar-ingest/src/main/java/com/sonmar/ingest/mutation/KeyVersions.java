@@ -1,10 +1,12 @@
 package com.sonmar.ingest.mutation;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.schema.DeletedKeys;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.ByteString;
 import com.sonmar.ingest.format.InputRows;
 import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
@@ -14,8 +16,6 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import com.sonmar.common.batch.LongVector;
-import com.sonmar.common.type.ByteString;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and compares the versions of keys in a table with a version column. A deleted key has the version of its delete. */
@@ -28,7 +28,11 @@ final class KeyVersions {
         List<RowKey> unwrittenKeys =
                 keys.stream().filter(key -> !buffered.hasKey(key)).toList();
         Map<RowKey, Long> versions = new StoredRowReader(cut).readIntegers(unwrittenKeys, getColumn(table));
-        readDeletedKeys(cut, unwrittenKeys.stream().filter(key -> !versions.containsKey(key)).toList())
+        readDeletedKeys(
+                        cut,
+                        unwrittenKeys.stream()
+                                .filter(key -> !versions.containsKey(key))
+                                .toList())
                 .forEach((key, entry) -> versions.put(key, entry.version()));
         for (RowKey key : keys) {
             if (buffered.findChange(key) instanceof KeyChange change
@@ -53,16 +57,19 @@ final class KeyVersions {
                                 cut.getServices(), deleted, PendingTables.NONE, cut::getPinnedCut))
                         .readValues(
                                 keys,
-                                IntStream.range(deleted.primaryKey().size(), deleted.columns().size()).boxed().toList(),
+                                IntStream.range(
+                                                deleted.primaryKey().size(),
+                                                deleted.columns().size())
+                                        .boxed()
+                                        .toList(),
                                 row -> toEntry(row, deleted.primaryKey().size())))
                 .orElse(Map.of());
     }
 
     private static DeletedKeyEntry toEntry(RowReference row, int keySize) {
         List<Vector> columns = row.batch().columns();
-        return new DeletedKeyEntry(
-                ((LongVector) columns.get(keySize)).values()[row.row()],
-                (ByteString) columns.getLast().getObject(row.row()));
+        return new DeletedKeyEntry(((LongVector) columns.get(keySize)).values()[row.row()], (ByteString)
+                columns.getLast().getObject(row.row()));
     }
 
     /** Returns null for the delete of a SQL statement before {@link #omitStaleChanges}. */

@@ -9,6 +9,7 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.format.TextFormat;
@@ -22,14 +23,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.function.Function;
-import java.util.function.Supplier;
-import com.sonmar.common.type.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -127,11 +127,14 @@ public final class RowLoad implements KeyedStatement {
             Map<RowKey, DeletedKeyEntry> entries = KeyVersions.readDeletedKeys(
                     cut,
                     keys.stream()
-                            .filter(key -> versions.get(key) instanceof Long version && dependsOnColumnVersions(key, version))
+                            .filter(key ->
+                                    versions.get(key) instanceof Long version && dependsOnColumnVersions(key, version))
                             .toList());
             List<RowKey> readKeys = keys.stream()
                     .filter(key -> !buffered.hasKey(key)
-                            && (hasUpdate(key) || (entries.get(key) instanceof DeletedKeyEntry entry && entry.columnVersions() != null)))
+                            && (hasUpdate(key)
+                                    || (entries.get(key) instanceof DeletedKeyEntry entry
+                                            && entry.columnVersions() != null)))
                     .toList();
             new StoredRowReader(cut)
                     .forEachRowBatch(
@@ -207,19 +210,20 @@ public final class RowLoad implements KeyedStatement {
     }
 
     private boolean hasUpdate(RowKey key) {
-        return requireNonNull(rowsByKey.get(key)).stream()
-                .anyMatch(given -> given.findUpdatedColumns() != null);
+        return requireNonNull(rowsByKey.get(key)).stream().anyMatch(given -> given.findUpdatedColumns() != null);
     }
 
     private boolean dependsOnColumnVersions(RowKey key, long currentVersion) {
-        return hasUpdate(key) || requireNonNull(rowsByKey.get(key)).stream().anyMatch(given -> getVersion(given) <= currentVersion);
+        return hasUpdate(key)
+                || requireNonNull(rowsByKey.get(key)).stream().anyMatch(given -> getVersion(given) <= currentVersion);
     }
 
     /** Returns the column versions that {@code key} has after the earlier loads. Only a transaction with one load has partial updates. */
     private @Nullable ByteString findColumnVersions(RowKey key, @Nullable DeletedKeyEntry entry) {
         return entry == null || entry.columnVersions() == null
                 ? null
-                : earlierLoads.get()
+                : earlierLoads
+                        .get()
                         .map(load -> load.columnVersionsByKey.get(key))
                         .filter(Objects::nonNull)
                         .reduce(entry.columnVersions(), (_, later) -> later);
@@ -227,7 +231,11 @@ public final class RowLoad implements KeyedStatement {
 
     /** Adds the updates that it must refuse to {@code refusedUpdates}. */
     private void foldKeys(
-            List<RowKey> keys, InputLookup input, Function<RowKey, @Nullable DeletedKeyEntry> entries, Consumer<InputRows> output, List<GivenRow> refusedUpdates) {
+            List<RowKey> keys,
+            InputLookup input,
+            Function<RowKey, @Nullable DeletedKeyEntry> entries,
+            Consumer<InputRows> output,
+            List<GivenRow> refusedUpdates) {
         SizePartitioner<NetChange> changes = new SizePartitioner<>(
                 SizePartitioner.MAX_BATCH_BYTES,
                 NetChange::getSizeInBytes,
@@ -304,7 +312,9 @@ public final class RowLoad implements KeyedStatement {
         GivenRow first = Collections.min(refusedUpdates, Comparator.comparingInt(GivenRow::index));
         BitSet rowIndexes = new BitSet();
         boolean isDelete = first.toChange().isDelete();
-        refusedUpdates.stream().filter(given -> given.toChange().isDelete() == isDelete).forEach(given -> rowIndexes.set(given.index));
+        refusedUpdates.stream()
+                .filter(given -> given.toChange().isDelete() == isDelete)
+                .forEach(given -> rowIndexes.set(given.index));
         throw new RefusedUpdateException(
                 SqlState.INTEGRITY_CONSTRAINT_VIOLATION,
                 "row %d, column \"%s\", value \"%s\": key (%s) of table \"%s\" has %s"
@@ -315,8 +325,12 @@ public final class RowLoad implements KeyedStatement {
                                         .format(new Value(table.getColumnType(versionColumn), getVersion(first))),
                                 RowKey.of(table, first.input.rows(), first.row).formatValues(table),
                                 table.name(),
-                                isDelete ? "a partial update with a later version; to delete the row, send at least that version" : "a later version or no row; send the partial updates of a key in order, or send whole rows"),
-                isDelete ? "the key of this delete has a partial update with a later version" : "the key of this partial update has a later version or no row",
+                                isDelete
+                                        ? "a partial update with a later version; to delete the row, send at least that version"
+                                        : "a later version or no row; send the partial updates of a key in order, or send whole rows"),
+                isDelete
+                        ? "the key of this delete has a partial update with a later version"
+                        : "the key of this partial update has a later version or no row",
                 rowIndexes);
     }
 

@@ -47,7 +47,8 @@ final class StoredRowReader {
     /** Returns the value of {@code column}, which is held as an integer and is never NULL, for those of {@code keys} that have a row. */
     Map<RowKey, Long> readIntegers(List<RowKey> keys, int column) {
         int keySize = table.primaryKey().size();
-        return readValues(keys, List.of(column), row -> ((LongVector) row.batch().getColumn(keySize)).values()[row.row()]);
+        return readValues(
+                keys, List.of(column), row -> ((LongVector) row.batch().getColumn(keySize)).values()[row.row()]);
     }
 
     /** Returns the result of {@code convert} for those of {@code keys} that have a row. It gets the key's columns, and then {@code columns}. */
@@ -55,11 +56,15 @@ final class StoredRowReader {
         List<Integer> keyColumns =
                 IntStream.range(0, table.primaryKey().size()).boxed().toList();
         Map<RowKey, T> values = new HashMap<>();
-        scanKeys(keys, Stream.concat(table.primaryKey().stream(), columns.stream()).toList(), keyColumns, rows -> {
-            for (int row = 0; row < rows.rowCount(); row++) {
-                values.put(RowKey.of(table, keyColumns, rows, row), convert.apply(new RowReference(rows, row)));
-            }
-        });
+        scanKeys(
+                keys,
+                Stream.concat(table.primaryKey().stream(), columns.stream()).toList(),
+                keyColumns,
+                rows -> {
+                    for (int row = 0; row < rows.rowCount(); row++) {
+                        values.put(RowKey.of(table, keyColumns, rows, row), convert.apply(new RowReference(rows, row)));
+                    }
+                });
         return values;
     }
 

@@ -23,15 +23,23 @@ import org.junit.jupiter.api.Test;
 class StoredVersionsTest {
     @Test
     void tableOfAnEarlierReleaseKeepsItsDeletesAndMergesLateRows() throws Exception {
-        try (TestCluster cluster = TestCluster.start(options -> options.setNodeCount(Role.METADATA, 1).putSetting("log.shards", "2"))) {
-            cluster.getProcesses().getNodes().forEach(node -> cluster.getProcesses().killNode(node.name()));
+        try (TestCluster cluster = TestCluster.start(
+                options -> options.setNodeCount(Role.METADATA, 1).putSetting("log.shards", "2"))) {
+            cluster.getProcesses()
+                    .getNodes()
+                    .forEach(node -> cluster.getProcesses().killNode(node.name()));
             replaceBucket(cluster.getDirectory().resolve("data/object-store-1"));
             RestoreSteps steps = new RestoreSteps(cluster);
             steps.replaceMetadata();
             assertThat(steps.runRestore("--allow-data-loss")).contains("Restored");
             steps.startRemainingNodes();
 
-            cluster.sendPost(TestCluster.FIRST_GATEWAY, "/v1/tables/orders/events", "{\"_op\": \"update\", \"id\": 3, \"v\": 7, \"b\": \"B\"}", "Content-Type", "application/x-ndjson");
+            cluster.sendPost(
+                    TestCluster.FIRST_GATEWAY,
+                    "/v1/tables/orders/events",
+                    "{\"_op\": \"update\", \"id\": 3, \"v\": 7, \"b\": \"B\"}",
+                    "Content-Type",
+                    "application/x-ndjson");
             cluster.execute(
                     "CALL sonmar.tier('_sonmar_deleted_keys_1')",
                     "INSERT INTO orders VALUES (1, 4, 'A', 'late'), (2, 4, 'A', 'late'), (3, 6, 'A', 'late')");

@@ -298,7 +298,8 @@ class VersionColumnTest extends TwoSessionFixture {
 
         assertThat(first.execute("INSERT INTO t VALUES (1, 1, 'a', 'b')")).isZero();
         assertThat(first.execute("INSERT INTO t VALUES (1, 3, 'A', 'late')")).isOne();
-        assertThat(first.execute("INSERT INTO t VALUES (1, 2, 'stale', 'stale')")).isZero();
+        assertThat(first.execute("INSERT INTO t VALUES (1, 2, 'stale', 'stale')"))
+                .isZero();
         assertRows("t", "1:5:A:B");
     }
 
@@ -311,7 +312,8 @@ class VersionColumnTest extends TwoSessionFixture {
         postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 2, \"v\": 4, \"a\": \"a\"}");
         first.execute("INSERT INTO t VALUES (3, 5, 'a', 'B'); UPDATE t SET a = 'corrected' WHERE id = 4");
 
-        assertThat(postEvents("t", JSON, formatEvents(1, 5, "\"v\": 3, \"a\": \"A\", \"b\": \"late\""))).startsWith("200");
+        assertThat(postEvents("t", JSON, formatEvents(1, 5, "\"v\": 3, \"a\": \"A\", \"b\": \"late\"")))
+                .startsWith("200");
         assertRows("t", "1:5:A:B 2:5:a:B 3:5:a:B 4:5:corrected:B");
     }
 
@@ -356,9 +358,16 @@ class VersionColumnTest extends TwoSessionFixture {
                 List.of(List.of(11, 12, 13), List.of(9, 1, 4), List.of(2, 7, 3), List.of(5, 8, 6)),
                 4,
                 versions -> versions.stream()
-                        .map(version -> assertThat(postEvents("t", JSON, formatEvents(0, keyCount,
-                                        (version > 10 ? "\"_op\": \"update\"" : "\"a\": \"" + version + padding + "\"")
-                                                + ", \"v\": %1$d, \"b\": \"%1$d\"".formatted(version))))
+                        .map(version -> assertThat(postEvents(
+                                        "t",
+                                        JSON,
+                                        formatEvents(
+                                                0,
+                                                keyCount,
+                                                (version > 10
+                                                                ? "\"_op\": \"update\""
+                                                                : "\"a\": \"" + version + padding + "\"")
+                                                        + ", \"v\": %1$d, \"b\": \"%1$d\"".formatted(version))))
                                 .startsWith("200"))
                         .toList());
 
@@ -372,15 +381,20 @@ class VersionColumnTest extends TwoSessionFixture {
         String delete = "{\"_op\": \"delete\", \"id\": 1, \"v\": %d}\n";
 
         assertThat(postEvents("t", JSON, delete.formatted(1))).isEqualTo("200 {\"rows\":0}");
-        assertThat(postEvents("t", JSON, delete.formatted(3))).startsWith("400").contains("23000", "row 1", "key (id = 1)");
+        assertThat(postEvents("t", JSON, delete.formatted(3)))
+                .startsWith("400")
+                .contains("23000", "row 1", "key (id = 1)");
         assertRows("t", "1:5:a:B");
-        assertThat(postEvents("t", JSON, delete.formatted(3) + "{\"id\": 1, \"v\": 4, \"a\": \"A\"}")).startsWith("200");
+        assertThat(postEvents("t", JSON, delete.formatted(3) + "{\"id\": 1, \"v\": 4, \"a\": \"A\"}"))
+                .startsWith("200");
         assertRows("t", "1:5:A:B");
     }
 
     /** Returns an event with {@code fields} for each ID from {@code startId} to {@code endId}, exclusive. */
     private static String formatEvents(int startId, int endId, String fields) {
-        return IntStream.range(startId, endId).mapToObj(id -> "{\"id\": %d, %s}".formatted(id, fields)).collect(Collectors.joining("\n"));
+        return IntStream.range(startId, endId)
+                .mapToObj(id -> "{\"id\": %d, %s}".formatted(id, fields))
+                .collect(Collectors.joining("\n"));
     }
 
     @Test
