@@ -24,6 +24,7 @@ public final class LoadReader {
 
     private static final MemoryAccount READERS = MemoryTree.PROCESS.getAccount(MemoryUse.LOAD_READERS);
     private static final long READER_BYTES = 64 << 10;
+    private static final long MAX_NARROW_READER_BYTES = 2 * READER_BYTES;
     /** A column's name, and its empty builder. */
     private static final long COLUMN_BYTES = 384;
     /** The builder of a string column has a dictionary. */
@@ -52,7 +53,10 @@ public final class LoadReader {
             byteCount += column.type().getRepresentation() == Representation.BYTES ? STRING_COLUMN_BYTES : COLUMN_BYTES;
         }
         // In the pool of writes, loads whose clients are idle would block all other writes.
-        try (MemoryReservation _ = READERS.reserveBytes(byteCount)) {
+        // The account's holders may be waiting for the large request, and wide readers must not block narrow ones.
+        boolean mayOvercommit = memory.isLargeRequest()
+                || (byteCount <= MAX_NARROW_READER_BYTES && READERS.getUsedBytes() < 2 * READERS.getLimitBytes());
+        try (MemoryReservation _ = READERS.reserveBytes(byteCount, mayOvercommit, () -> false)) {
             return readRows(output);
         }
     }

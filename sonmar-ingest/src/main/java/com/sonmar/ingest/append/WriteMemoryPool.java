@@ -104,6 +104,11 @@ public final class WriteMemoryPool {
             return heldBytes;
         }
 
+        /** Returns whether this request has left the shared pool, so that other writes may be waiting for it. */
+        boolean isLargeRequest() {
+            return parent == null ? largeRequest == this : parent.isLargeRequest();
+        }
+
         /** Blocks until the memory is available. */
         public void reserve(long bytes) {
             if (parent != null) {

@@ -8,16 +8,21 @@ import com.sonmar.metadata.Role;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
 
 /** What sessions retain between their messages does not end a gateway with a small heap. */
 class SessionHeapTest {
@@ -69,14 +74,16 @@ class SessionHeapTest {
         }
     }
 
-    /** A quarter of the heap holds the readers of about 60 of these loads. */
+    /** A quarter of the heap holds the readers of about 60 of these loads. The transaction's 100 MB exceed the pool of writes. */
     @Test
-    void furtherLoadsWaitForTheReadersOfOpenOnes() throws IOException, SQLException {
+    void onlyWideLoadsOfSmallTransactionsWaitForOpenOnes() throws IOException, SQLException {
         cluster.execute(IntStream.range(0, 1500)
                 .mapToObj("c%d text"::formatted)
                 .collect(Collectors.joining(", ", "CREATE TABLE wide (", ")")));
+        cluster.execute("CREATE TABLE narrow (value text)");
         List<WireClient> clients = new ArrayList<>();
-        try {
+        try (Connection transaction = cluster.openConnection();
+                Connection other = cluster.openConnection()) {
             while (clients.size() < 80) {
                 clients.add(openSession());
                 clients.getLast().sendBytes(WireClient.createMessage('Q', "COPY wide (c1) FROM STDIN"));
@@ -86,11 +93,28 @@ class SessionHeapTest {
                             .body()
                             .lines()
                             .anyMatch(line -> line.matches("sonmar_memory_queued.* [1-9].*")));
+
+            assertThat(copyRows(other, "narrow", "a\n")).isOne();
+            transaction.setAutoCommit(false);
+            Random random = new Random(1);
+            byte[] value = new byte[1_500_000];
+            for (int load = 0; load < 55; load++) {
+                random.nextBytes(value);
+                copyRows(transaction, "narrow", Base64.getEncoder().encodeToString(value));
+            }
+            assertThat(copyRows(transaction, "wide (c1)", "a\n")).isOne();
         } finally {
             for (WireClient client : clients) {
                 client.close();
             }
         }
+    }
+
+    private static long copyRows(Connection connection, String table, String rows) throws IOException, SQLException {
+        return connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY " + table + " FROM STDIN", new StringReader(rows));
     }
 
     private static WireClient openSession() throws IOException {
