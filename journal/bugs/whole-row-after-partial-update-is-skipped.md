@@ -10,6 +10,7 @@
 - **Rejected:** Refusing every late row of a key whose last change was partial. That refuses each redelivered row, and each backfill beside a stream of updates, which is what the option is for.
 - **Cost:** A partial update of such a table reads and writes a second row, which stays until a `TRUNCATE`. Medians of three alternating runs, on 32 cores at a load average above 100: a request of 1,000 updates took 44 to 68 ms before and 76 to 91 ms after;
   one of a single update 12 to 15 and 13 to 17 ms; one of 1,000 whole rows 29 to 38 and 28 to 32 ms. A late row rewrites its key even if no value changes.
-- **Limit:** A row counts as whole at its version if release 0.4.0 wrote it, or after SQL has updated it, a column with a value was dropped, or retention has removed an earlier row of its key.
-- **Test:** `VersionColumnTest.wholeRowAfterALaterPartialUpdateReplacesTheOtherValues`, the three `lateWholeRow` tests, `concurrentWholeRowsAndPartialUpdatesEndAsInVersionOrder` and `deleteAfterALaterPartialUpdateIsRefused`; `StoredVersionsTest`.
+- **Open:** A row counts as whole at its version if release 0.4.0 wrote it, or after SQL has updated it, a column with a value was dropped, or retention has removed an earlier row of its key.
+  A late row is then skipped as before. A hash for each value would survive `DROP COLUMN`, at 8 bytes a column in each entry; it was not built. `lateWholeRowIsMergedAfterDropColumn` is expected to fail.
+- **Test:** `VersionColumnTest.wholeRowAfterALaterPartialUpdateReplacesTheOtherValues`, the other three `lateWholeRow` tests, `concurrentWholeRowsAndPartialUpdatesEndAsInVersionOrder` and `deleteAfterALaterPartialUpdateIsRefused`; `StoredVersionsTest`.
   The random histories had no wrong key among 9,500, through HTTP and `INSERT` at once, also in a table of 0.4.0.

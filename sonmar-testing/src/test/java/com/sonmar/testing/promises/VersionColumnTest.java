@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** The table option {@code version_column}, and {@code "_op": "update"}. */
@@ -372,6 +373,19 @@ class VersionColumnTest extends TwoSessionFixture {
                         .toList());
 
         assertRows("(SELECT count(*), v, rtrim(a, 'p'), b FROM t GROUP BY 2, 3, 4) t", keyCount + ":13:9:13");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the hash that validates the column versions covers the dropped value", withExceptions = AssertionError.class)
+    void lateWholeRowIsMergedAfterDropColumn() throws SQLException {
+        first.execute("ALTER TABLE t ADD dropped text");
+        first.execute("INSERT INTO t VALUES (1, 1, 'a', 'b', 'c')");
+        postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 5, \"b\": \"B\"}");
+        first.execute("ALTER TABLE t DROP dropped");
+
+        first.execute("INSERT INTO t VALUES (1, 3, 'A', 'late')");
+
+        assertRows("t", "1:5:A:B");
     }
 
     @Test
