@@ -376,7 +376,9 @@ class VersionColumnTest extends TwoSessionFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the hash that validates the column versions covers the dropped value", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the hash that validates the column versions covers the dropped value",
+            withExceptions = AssertionError.class)
     void lateWholeRowIsMergedAfterDropColumn() throws SQLException {
         first.execute("ALTER TABLE t ADD dropped text");
         first.execute("INSERT INTO t VALUES (1, 1, 'a', 'b', 'c')");
