@@ -22,6 +22,9 @@ public final class DictionaryBuilder {
     /** An entry's key is two words of its bytes, or of its hash if it is longer, and its length. */
     private static final int KEY_WIDTH = 3;
 
+    /** What the lookup table takes for each entry of its capacity, which is a power of 2. */
+    public static final int TABLE_BYTES_PER_ENTRY = SLOTS_PER_ENTRY * Integer.BYTES + KEY_WIDTH * Long.BYTES;
+
     private static final long[] MASKS = new long[2 * (INLINE_BYTES + 1)];
 
     static {
@@ -45,6 +48,11 @@ public final class DictionaryBuilder {
 
     public int size() {
         return entries.size();
+    }
+
+    /** Returns the size of the lookup table, which is not part of the built vector. */
+    long getTableBytes() {
+        return (long) TABLE_BYTES_PER_ENTRY * (slots.length / SLOTS_PER_ENTRY);
     }
 
     /** Returns the entries so far, which later additions do not change. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Appends values of one representation. {@link #build} returns the rows so far, without copying them. */
 public final class VectorBuilder {
     /** A column with more distinct values than this is stored plain. */
-    private static final int MAX_DICTIONARY_SIZE = 1024;
+    public static final int MAX_DICTIONARY_SIZE = 1024;
 
     private static final int[] NO_INTS = {};
     private static final long[] NO_LONGS = {};
@@ -48,9 +48,14 @@ public final class VectorBuilder {
 
     /** Returns a builder that keeps variable-length values as a dictionary for as long as few are distinct. */
     public static VectorBuilder createWithDictionary(DataType type, int expectedSize) {
+        return createWithDictionary(type, expectedSize, MAX_DICTIONARY_SIZE);
+    }
+
+    /** Like {@link #createWithDictionary(DataType, int)}, for up to {@code maxDictionarySize} distinct values. */
+    public static VectorBuilder createWithDictionary(DataType type, int expectedSize, int maxDictionarySize) {
         VectorBuilder builder = new VectorBuilder(type, 0);
         if (builder.representation == Representation.BYTES) {
-            builder.dictionary = new DictionaryBuilder(MAX_DICTIONARY_SIZE);
+            builder.dictionary = new DictionaryBuilder(maxDictionarySize);
         }
         builder.reserve(expectedSize);
         return builder;
@@ -111,6 +116,11 @@ public final class VectorBuilder {
 
     public int size() {
         return size;
+    }
+
+    /** Returns the size of the dictionary's lookup table, which can be many times that of the values. */
+    public long getDictionaryTableBytes() {
+        return dictionary == null ? 0 : dictionary.getTableBytes();
     }
 
     public void appendLong(long value) {

@@ -144,6 +144,7 @@ class SchemaEditorTest {
 
         assertThat(view.dependsOn(1)).isTrue();
         assertThat(ViewDefinition.formatQuery(view, draft.getLookup())).contains("'east.orders_pkey'");
+        assertThat(ViewDefinition.findGroupedKeyTables(view, draft.getLookup())).containsExactly(1L);
     }
 
     @ParameterizedTest

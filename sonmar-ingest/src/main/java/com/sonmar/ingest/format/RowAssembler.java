@@ -2,6 +2,7 @@ package com.sonmar.ingest.format;
 
 import com.google.common.base.Ascii;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.DictionaryBuilder;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
@@ -50,10 +51,9 @@ final class RowAssembler {
     /** What a builder takes for each row, also for a NULL, beside the bytes of its input. */
     private static final int CELL_BYTES = Long.BYTES + 1;
 
-    /** The slots and the key of an entry in a string column's dictionary. */
-    private static final int DICTIONARY_ENTRY_BYTES = 60;
+    /** An entry in a string column's dictionary also has an offset. */
+    private static final int DICTIONARY_ENTRY_BYTES = DictionaryBuilder.TABLE_BYTES_PER_ENTRY + Integer.BYTES;
 
-    private static final int MAX_DICTIONARY_ENTRY_COUNT = 1024;
     private static final int VALUE_STEP_BYTES = 64 << 10;
     private static final int MAX_QUOTED_LENGTH = 100;
 
@@ -334,7 +334,7 @@ final class RowAssembler {
 
     private long estimateBuilderBytes(long capacity) {
         return capacity * CELL_BYTES * types.length
-                + Math.min(capacity, MAX_DICTIONARY_ENTRY_COUNT) * DICTIONARY_ENTRY_BYTES * stringColumnCount;
+                + Math.min(capacity, VectorBuilder.MAX_DICTIONARY_SIZE) * DICTIONARY_ENTRY_BYTES * stringColumnCount;
     }
 
     /** The builders double their capacity. */

@@ -3,12 +3,14 @@ package com.sonmar.union.tail;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.DictionaryBuilder;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Representation;
 import com.sonmar.keyed.KeyDigests;
 import com.sonmar.keyed.KeyHashTable;
 import com.sonmar.keyed.PartitionedKeyIndex;
@@ -44,6 +46,7 @@ final class TailWriter {
     private int openFirstEntryRow;
     private long openBytes;
     private long preallocatedBytes;
+    private long dictionaryTableBytes;
     private long rowCount;
 
     TailWriter(
@@ -67,7 +70,7 @@ final class TailWriter {
 
     /** Returns the heap size of the open chunk, without the unused capacity of arrays that have doubled. */
     long getOpenBytes() {
-        return Math.max(openBytes, preallocatedBytes);
+        return Math.max(openBytes, preallocatedBytes) + dictionaryTableBytes;
     }
 
     /** Returns an immutable list of the sealed chunks. */
@@ -123,6 +126,9 @@ final class TailWriter {
             }
             start = end;
         }
+        dictionaryTableBytes = openColumns.stream()
+                .mapToLong(VectorBuilder::getDictionaryTableBytes)
+                .sum();
     }
 
     /** Moves the open chunk, if there is one, off the heap. */
@@ -135,6 +141,7 @@ final class TailWriter {
             openColumns = List.of();
             openBytes = 0;
             preallocatedBytes = 0;
+            dictionaryTableBytes = 0;
         }
     }
 
@@ -157,13 +164,25 @@ final class TailWriter {
         types.addAll(table.getColumnTypes());
         types.addAll(storesDigests ? List.of(DataType.BIGINT, DataType.BIGINT) : List.of());
         types.addAll(table.isKeyed() ? List.of(DataType.BIGINT) : List.of());
+        int maxDictionarySize = computeMaxDictionarySize(types);
         openColumns = types.stream()
-                .map(type -> VectorBuilder.createWithDictionary(type, expectedSize))
+                .map(type -> VectorBuilder.createWithDictionary(type, expectedSize, maxDictionarySize))
                 .toList();
         openColumnSizes = new long[types.size()];
         preallocatedBytes = (long) Long.BYTES * expectedSize * types.size();
         openStartOffsets = LongVector.of(nextOffsets.clone());
         openMarks = table.isKeyed() ? new SupersessionMarks(TailChunk.CAPACITY, memory) : null;
+    }
+
+    /** The lookup tables of all string columns together stay within the size of a chunk's values. */
+    private static int computeMaxDictionarySize(List<DataType> types) {
+        long stringColumnCount = types.stream()
+                .filter(type -> type.getRepresentation() == Representation.BYTES)
+                .count();
+        return Integer.highestOneBit(Math.clamp(
+                TailChunk.MAX_BYTES / Math.max(1, stringColumnCount * DictionaryBuilder.TABLE_BYTES_PER_ENTRY),
+                1,
+                VectorBuilder.MAX_DICTIONARY_SIZE));
     }
 
     private void appendColumns(long position, Batch rows, int[] entryBuckets, int firstEntryRow) {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.DictionaryBuilder;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.memory.MemoryAccount;
 import com.sonmar.common.memory.MemoryTree;
 import com.sonmar.common.memory.MemoryUse;
@@ -15,6 +17,7 @@ import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.log.InMemoryLogClient;
 import com.sonmar.log.LogPart;
@@ -129,6 +132,31 @@ class TailHeapBudgetTest {
         tail.readUpTo(appendEntry(table, LongStream.range(0, 10).toArray(), 2));
 
         assertThat(memory.getNativeBytes()).isBetween(1L, 4096L);
+    }
+
+    @Test
+    void dictionariesOfAnOpenChunkAreCountedAndBounded() {
+        List<Column> columns = IntStream.rangeClosed(1, 600)
+                .mapToObj(column -> new Column(column, "c" + column, DataType.TEXT, false))
+                .toList();
+        TableDefinition table = new TableDefinition(1, "t", columns, List.of(), 1, List.of(), null);
+        TailWriter writer = new TailWriter(table, 1, new long[1], new SpillableMemory(1 << 24, spillDirectory), null);
+
+        appendDistinctTexts(writer, columns.size(), 64);
+        assertThat(writer.getOpenBytes()).isGreaterThan(600L * 64 * DictionaryBuilder.TABLE_BYTES_PER_ENTRY);
+
+        appendDistinctTexts(writer, columns.size(), 520);
+        assertThat(writer.getSealedChunks()).isEmpty();
+        assertThat(writer.getOpenBytes()).isLessThan(2L * TailChunk.MAX_BYTES);
+    }
+
+    private static void appendDistinctTexts(TailWriter writer, int columnCount, int rowCount) {
+        VectorBuilder texts = new VectorBuilder(DataType.TEXT, rowCount);
+        IntStream.range(0, rowCount).forEach(row -> texts.appendObject(ByteString.ofUtf8(Integer.toHexString(row))));
+        writer.append(
+                0,
+                new RowChanges(
+                        new Batch(Collections.nCopies(columnCount, texts.build()), rowCount), new int[rowCount], null));
     }
 
     @Test
