@@ -2,6 +2,8 @@ package com.sonmar.gateway.pgcatalog;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.util.regex.MatchResult;
+import com.google.common.collect.Maps;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import com.sonmar.archive.Archive;
@@ -29,23 +31,28 @@ public record PostgresCatalog(SystemTables systemTables, Archive archive) {
     public static final String DATABASE_NAME = "sonmar";
 
     private static final Pattern TABLE = Pattern.compile("(\\w+\\.(\\w+)) \\(([^)]+)\\);");
+    private static final Map<String, MatchResult> DECLARATIONS_BY_NAME = readDeclarations();
 
-    public void registerTables() {
+    /** Returns whether {@code pg_catalog} has a table called {@code name}. */
+    public static boolean hasCatalogTable(String name) {
+        return name.startsWith("pg_") && DECLARATIONS_BY_NAME.containsKey("pg_catalog." + name);
+    }
+
+    private static Map<String, MatchResult> readDeclarations() {
         try {
-            TABLE.matcher(Resources.toString(
-                            Resources.getResource(PostgresCatalog.class, "catalog-columns.txt"),
-                            StandardCharsets.UTF_8))
-                    .results()
-                    .forEach(table -> registerTable(
-                            table.group(1),
-                            table.group(2),
-                            Splitter.on(',')
-                                    .trimResults()
-                                    .withKeyValueSeparator(' ')
-                                    .split(table.group(3))));
+            String text = Resources.toString(
+                    Resources.getResource(PostgresCatalog.class, "catalog-columns.txt"), StandardCharsets.UTF_8);
+            return Maps.uniqueIndex(TABLE.matcher(text).results().iterator(), table -> table.group(1));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    public void registerTables() {
+        DECLARATIONS_BY_NAME.forEach((qualifiedName, table) -> registerTable(
+                qualifiedName,
+                table.group(2),
+                Splitter.on(',').trimResults().withKeyValueSeparator(' ').split(table.group(3))));
     }
 
     /** {@code isIncluded} selects the roles of a map that {@link CatalogMap#isKeyedByRole}. */

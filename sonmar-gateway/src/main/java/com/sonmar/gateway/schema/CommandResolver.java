@@ -66,6 +66,9 @@ public record CommandResolver(SearchPath searchPath, Catalog catalog, String tim
     /** Unless {@code allowsMissingSchema}, it throws SQLSTATE 3F000 for a name in an unknown schema. */
     public String resolveName(String encodedName, boolean allowsMissingSchema) {
         RelationName name = RelationName.decode(encodedName);
+        if (searchPath.denotesCatalogTable(name, catalog)) {
+            throw SqlState.INSUFFICIENT_PRIVILEGE.toException("permission denied: \"%s\" is a system catalog", name.name());
+        }
         if (name.schema() != null && !allowsMissingSchema && !name.schema().equals(Schema.TEMPORARY_ALIAS)) {
             catalog.getSchema(name.schema());
         }

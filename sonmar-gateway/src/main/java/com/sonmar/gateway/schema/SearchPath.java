@@ -1,5 +1,6 @@
 package com.sonmar.gateway.schema;
 
+import com.sonmar.gateway.pgcatalog.PostgresCatalog;
 import com.google.common.base.Ascii;
 import com.google.common.base.Preconditions;
 import com.sonmar.common.error.SqlState;
@@ -58,6 +59,9 @@ public record SearchPath(List<String> schemaNames, String temporaryName) {
 
     /** Returns the stored name of the relation that {@code name} denotes, or else a name that no relation has. */
     public String resolveName(RelationName name, Catalog catalog) {
+        if (denotesCatalogTable(name, catalog)) {
+            return toUnusedName(new RelationName("pg_catalog", name.name()), catalog);
+        }
         if (name.schema() == null
                 && catalog.findSchema(temporaryName).isPresent()
                 && !schemaNames.contains(Schema.TEMPORARY_ALIAS)
@@ -83,6 +87,12 @@ public record SearchPath(List<String> schemaNames, String temporaryName) {
                 : toUnusedName(
                         new RelationName(Objects.requireNonNullElse(name.schema(), "pg_catalog"), name.name()),
                         catalog);
+    }
+
+    /** Returns whether {@code name} denotes a table of {@code pg_catalog}, which has no stored name. */
+    public boolean denotesCatalogTable(RelationName name, Catalog catalog) {
+        return PostgresCatalog.hasCatalogTable(name.name())
+                && (name.schema() == null ? !hidesCatalogTable(name.name(), catalog) : name.schema().equals("pg_catalog"));
     }
 
     /** Returns whether a relation called {@code name} precedes {@code pg_catalog}, which follows only the temporary schema unless the path has it. */

@@ -63,6 +63,16 @@ SELECT count(*) = 1 FROM pg_tables
 RESET search_path
 DROP VIEW catalog_tables, own_tables
 DROP TABLE pg_temp.pg_tables, public.pg_tables
+CREATE TABLE pg_cast AS SELECT 1 AS id
+TRUNCATE pg_cast
+ALTER TABLE pg_cast DROP COLUMN id
+DROP TABLE IF EXISTS pg_cast
+DROP TABLE pg_catalog.pg_cast
+SET search_path = public, pg_catalog
+INSERT INTO pg_cast VALUES (2)
+SELECT id FROM pg_cast ORDER BY id
+DROP TABLE pg_cast
+RESET search_path
 CREATE VIEW dangling AS SELECT 'missing'::regclass::oid::bigint AS id
 CREATE INDEX ON prices (price DESC NULLS LAST, id NULLS FIRST)
 DECLARE listed CURSOR FOR SELECT id FROM prices ORDER BY id
