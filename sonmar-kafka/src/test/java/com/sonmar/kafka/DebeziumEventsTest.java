@@ -116,6 +116,7 @@ class DebeziumEventsTest {
             measure | double | 0.1234567890123                | 0.5
             day     | string | "2024-01-02T03:04:05Z"         | "2024-01-02T00:00:00Z"
             clock   | string | "2024-01-02T03:04:05Z"         | "03:04:05"
+            clock   | string | "08:00:00Z"                    | "10:00:00"
             code    | string | "ab   "                        | "ab"
             """)
     void aValueThatItsColumnWouldRoundIsRejected(String field, String type, String inexactValue, String exactValue) {
