@@ -31,6 +31,12 @@ public interface CatalogStore {
      */
     Catalog getVersion(long version);
 
+    /** Like {@link #getVersion}, for a caller that needs only definitions. Those of an expired version last until the next content version. */
+    default Catalog getDefinitions(long version) {
+        Catalog retained = getVersion(Math.max(version, getCachedHorizon()));
+        return retained.getContentVersion() <= version ? retained : getVersion(version);
+    }
+
     /**
      * Calls {@code listener} with the current version and then with newer ones, in order, on a thread of its own that
      * may block. Versions may be skipped.

@@ -1,5 +1,6 @@
 package com.sonmar.pgwire;
 
+import com.sonmar.pgwire.PreparedStatements.Prepared;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -48,9 +49,26 @@ final class BindParameters {
                 .toList();
     }
 
-    /** Reads the format codes and the values. */
-    static List<Value> readValues(MessageBody body, List<DataType> types, String timeZone) {
-        Formats formats = Formats.read(body);
+    /** Returns the statement of {@link SessionStatement#findRetry}, unless a binary value is encoded for another type than it has there. */
+    static Prepared resolveRetry(Prepared prepared, Formats formats) {
+        if (prepared.statement() == null || !(prepared.statement().findRetry() instanceof SessionStatement.Retry retry)) {
+            return prepared;
+        }
+        List<DataType> types = prepared.description().parameterTypes();
+        formats.requireValueCount(types.size(), "parameters");
+        if (IntStream.range(0, types.size())
+                .anyMatch(index -> formats.isBinary(index) && !types.get(index).equals(retry.parameterTypes().get(index)))) {
+            return prepared;
+        }
+        return new Prepared(
+                prepared.sql(),
+                retry.statement(),
+                new SessionStatement.Description(retry.parameterTypes(), prepared.description().columns()),
+                prepared.parameterOids());
+    }
+
+    /** Reads the values, which follow their {@code formats}. */
+    static List<Value> readValues(MessageBody body, Formats formats, List<DataType> types, String timeZone) {
         int valueCount = body.readUnsignedShort();
         formats.requireValueCount(valueCount, "parameters");
         if (valueCount != types.size()) {

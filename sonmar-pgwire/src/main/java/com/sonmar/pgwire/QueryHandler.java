@@ -135,9 +135,11 @@ final class QueryHandler implements AutoCloseable {
     void bindPortal(MessageBody body) {
         String portalName = body.readString();
         String statementName = body.readString();
-        Prepared prepared = statements.bindStatement(statementName);
+        Prepared described = statements.bindStatement(statementName);
+        Formats parameterFormats = Formats.read(body);
+        Prepared prepared = BindParameters.resolveRetry(described, parameterFormats);
         List<Value> parameters =
-                BindParameters.readValues(body, prepared.description().parameterTypes(), session.getTimeZone());
+                BindParameters.readValues(body, parameterFormats, prepared.description().parameterTypes(), session.getTimeZone());
         Formats resultFormats = Formats.read(body);
         body.requireEnd();
         List<ResultColumn> columns = prepared.description().columns();

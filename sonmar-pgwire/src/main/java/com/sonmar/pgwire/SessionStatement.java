@@ -23,7 +23,17 @@ public interface SessionStatement {
         return false;
     }
 
+    /**
+     * Returns what replaces this statement for its next execution, if that is the retry of a committed write whose first attempt has
+     * inferred other parameter types. The same text of a parameter then gives the same value.
+     */
+    default @Nullable Retry findRetry() {
+        return null;
+    }
+
     StatementResult execute(List<Value> parameters);
+
+    record Retry(SessionStatement statement, List<DataType> parameterTypes) {}
 
     /** A statement's parameter types and result columns; {@code columns} is null if it has no result set. */
     record Description(

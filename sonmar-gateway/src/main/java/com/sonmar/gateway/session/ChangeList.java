@@ -2,6 +2,10 @@ package com.sonmar.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.ingest.WriteService;
+import java.util.OptionalLong;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.hash.HashCode;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.MergeAction;
@@ -21,8 +25,14 @@ import org.jspecify.annotations.Nullable;
 final class ChangeList {
     private final List<Change> changes = new ArrayList<>();
 
+    /** The index of the first write with a key, if there is one. */
+    private int firstKeyIndex = Integer.MAX_VALUE;
+
     /** The number of first changes whose tags the client has received. */
     private int reportedCount;
+
+    /** Has the result of {@link #findFirstKeyVersion}, so that a transaction of many writes needs one lookup. */
+    private final Map<UsedKey, OptionalLong> versionsByKey = new HashMap<>();
 
     /** An idempotency key, and the table of the write that took it. */
     record UsedKey(String key, TableDefinition table) {}
@@ -44,6 +54,9 @@ final class ChangeList {
 
     /** @param tagFormatter maps the row count to the command tag */
     void addWrite(LongFunction<String> tagFormatter, WriteCommand command, WriteOptions options) {
+        if (options.idempotencyKey() != null) {
+            firstKeyIndex = Math.min(firstKeyIndex, changes.size());
+        }
         changes.add(new Write(
                 tagFormatter,
                 options.idempotencyKey() instanceof String key ? new UsedKey(key, command.table()) : null,
@@ -80,6 +93,10 @@ final class ChangeList {
     void rollBackTo(int count) {
         changes.subList(count, changes.size()).clear();
         reportedCount = Math.min(reportedCount, count);
+        if (count <= firstKeyIndex) {
+            firstKeyIndex = Integer.MAX_VALUE;
+            versionsByKey.clear();
+        }
     }
 
     /** Records that the client receives the provisional tags so far. */
@@ -112,10 +129,14 @@ final class ChangeList {
     }
 
     Optional<UsedKey> findFirstKey() {
-        return listWrites(changes.size()).stream()
-                .map(Write::key)
-                .filter(Objects::nonNull)
-                .findFirst();
+        return firstKeyIndex < changes.size() ? Optional.ofNullable(((Write) changes.get(firstKeyIndex)).key()) : Optional.empty();
+    }
+
+    /** Returns the catalog version at which the first key had committed, when it was first looked up. */
+    OptionalLong findFirstKeyVersion(WriteService writeService) {
+        return findFirstKey()
+                .map(first -> versionsByKey.computeIfAbsent(first, _ -> writeService.findCommittedVersion(first.table(), first.key())))
+                .orElse(OptionalLong.empty());
     }
 
     /** @param mayHaveRows whether the write with an index may have changed a row */

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.session;
 
+import java.util.regex.Pattern;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * later one has changed them. Its error alone would suggest that nothing was applied.
  */
 record CommittedKeys(GatewaySession session, Catalog catalog) {
+    /** The errors with which DDL refuses the state of the catalog. */
+    private static final Pattern DEFINITION_ERROR_CODES = Pattern.compile("(0A|22|23|2B|3F|42).*");
+
     /** Plans a write with the catalog of its transaction's commit, so that it gets the recorded outcome, or else throws. */
     BoundStatement planRetry(
             DataStatement statement, Function<Catalog, BoundStatement> planner, SonmarException planningError) {
@@ -32,26 +36,38 @@ record CommittedKeys(GatewaySession session, Catalog catalog) {
                 && session.getTransaction().findFirstKey().orElse(null) instanceof ChangeList.UsedKey first) {
             version = findVersion(first.table(), first.key());
         }
+        return planAtVersion(version, planner).orElseThrow(() -> explainTableError(target, planningError));
+    }
+
+    /** Returns the catalog version at which the transaction of {@code statement} has committed. Its first key is looked up only once. */
+    OptionalLong findCommittedVersion(DataStatement statement) {
+        String key = findSessionKey();
+        OptionalLong version = key == null ? OptionalLong.empty() : findVersion(findTable(findTargetName(statement)), key);
+        return version.isPresent() ? version : session.getTransaction().findFirstKeyVersion();
+    }
+
+    /** Returns nothing if {@code version} is absent or has expired, or if the statement is not valid there. */
+    Optional<BoundStatement> planAtVersion(OptionalLong version, Function<Catalog, BoundStatement> planner) {
         if (version.isPresent()) {
             try {
-                return planner.apply(session.getServices().catalogStore().getVersion(version.getAsLong()));
+                return Optional.of(planner.apply(session.getServices().catalogStore().getDefinitions(version.getAsLong())));
             } catch (SonmarException e) {
                 if (!(e instanceof SqlException) && e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
                     throw e;
                 }
             }
         }
-        throw explainError(target, planningError);
+        return Optional.empty();
     }
 
-    /** Returns the error to report for {@code change}, which has failed with {@code error}. */
-    SonmarException explainError(SchemaChange change, SonmarException error) {
+    /** Returns the error to report for {@code change}, which has failed with {@code error}. It is null if its names were not resolved. */
+    SonmarException explainError(@Nullable SchemaChange change, SonmarException error) {
         String tableName = switch (change) {
             case SchemaChange.CreateTable create -> create.table().name();
             case SchemaChange.RunCommand(SchemaCommand.Alter alter) -> alter.name();
-            default -> null;
+            case null, default -> null;
         };
-        return error.getState().getCode().startsWith("42") ? explainError(findTable(tableName), error) : error;
+        return DEFINITION_ERROR_CODES.matcher(error.getState().getCode()).matches() ? explainTableError(findTable(tableName), error) : error;
     }
 
     /** Returns whether {@code key} has committed a write to the target of {@code statement}. */
@@ -59,7 +75,7 @@ record CommittedKeys(GatewaySession session, Catalog catalog) {
         return findVersion(findTable(findTargetName(statement)), key).isPresent();
     }
 
-    private SonmarException explainError(@Nullable TableDefinition target, SonmarException error) {
+    private SonmarException explainTableError(@Nullable TableDefinition target, SonmarException error) {
         String key = findSessionKey();
         if (findVersion(target, key).isEmpty()) {
             key = session.getTransaction()

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.session;
 
+import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.pgwire.SessionStatement;
@@ -19,11 +20,12 @@ final class EvictableStatement implements SessionStatement {
     private final String sql;
     private final Supplier<Statement> parser;
     private final boolean rollsBackToSavepoint;
+    private final boolean writesParameters;
     private SoftReference<SessionStatement> cachedStatement;
     private @Nullable Preparation preparation;
 
     /** What {@link #describe} has determined, which a rebuilt statement must not take from the session's later state. */
-    private record Preparation(List<DataType> parameterTypes, String timeZone) {}
+    private record Preparation(List<DataType> declaredTypes, List<DataType> parameterTypes, String timeZone, long contentVersion) {}
 
     /** {@code parser} parses {@code syntax} from {@code sql} again, and must not retain it. */
     EvictableStatement(GatewaySession session, String sql, Statement syntax, Supplier<Statement> parser) {
@@ -32,6 +34,7 @@ final class EvictableStatement implements SessionStatement {
         this.session = session;
         this.sql = sql;
         rollsBackToSavepoint = statement.rollsBackToSavepoint();
+        writesParameters = syntax instanceof DataStatement data && !data.kind().isRead() && data.parameterCount() > 0;
         cachedStatement = new SoftReference<>(statement);
     }
 
@@ -43,8 +46,15 @@ final class EvictableStatement implements SessionStatement {
     @Override
     public Description describe(List<DataType> declaredTypes) {
         Description description = loadStatement().describe(declaredTypes);
-        preparation = new Preparation(description.parameterTypes(), session.getTimeZone());
+        preparation = new Preparation(declaredTypes, description.parameterTypes(), session.getTimeZone(), writesParameters ? session.getServices().catalogStore().getCached().getContentVersion() : 0);
         return description;
+    }
+
+    @Override
+    public @Nullable Retry findRetry() {
+        return preparation != null && writesParameters && loadStatement() instanceof PlannedStatement planned
+                ? planned.createRetry(preparation.declaredTypes(), preparation.contentVersion())
+                : null;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package com.sonmar.gateway.session;
 
+import java.util.function.LongFunction;
+import java.util.OptionalLong;
 import com.google.common.collect.Streams;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
@@ -53,6 +55,9 @@ final class PlannedStatement implements SessionStatement {
     private @Nullable CachedPlan cachedPlan;
     private boolean outlivesTransaction;
 
+    /** Whether {@link #parameterTypes} are those of a committed attempt, which could round the values of a new write. */
+    private boolean isRetry;
+
     /** The session's zone when the statement was prepared, which its {@code timestamptz} literals keep. */
     private @Nullable String preparedTimeZone;
 
@@ -80,10 +85,7 @@ final class PlannedStatement implements SessionStatement {
         try (Lease lease =
                 acquireCut(() -> new Lease(isRead() ? cuts.getSharedQueryCut() : cuts.getSharedCut(), false))) {
             BoundStatement bound = planStatement(lease.pinnedCut());
-            // A client may declare parameters that the text does not use.
-            List<DataType> types = new ArrayList<>(bound.parameters().types());
-            types.addAll(declaredTypes.subList(Math.min(types.size(), declaredTypes.size()), declaredTypes.size()));
-            parameterTypes = List.copyOf(types);
+            parameterTypes = listParameterTypes(bound, declaredTypes);
             return new Description(
                     parameterTypes,
                     bound instanceof BoundStatement.Query query ? getColumns(query) : findReturnedColumns(bound));
@@ -94,6 +96,45 @@ final class PlannedStatement implements SessionStatement {
     void restoreDescription(List<DataType> types, String timeZone) {
         parameterTypes = types;
         preparedTimeZone = timeZone;
+    }
+
+    /** Implements {@link #findRetry()} for a write, after a call of {@link #describe} with {@code declaredTypes} at {@code describedVersion} of the catalog. */
+    @Nullable
+    Retry createRetry(List<DataType> declaredTypes, long describedVersion) {
+        if (parameterTypes.equals(declaredTypes)) {
+            return null;
+        }
+        CommittedKeys keys = createCommittedKeys();
+        OptionalLong version = keys.findCommittedVersion(statement);
+        // A statement that was described before the commit may be that of the first attempt.
+        if (version.isEmpty() || version.getAsLong() >= describedVersion) {
+            return null;
+        }
+        PlannedStatement retry = new PlannedStatement(session, statement, sql);
+        retry.isRetry = true;
+        retry.preparedTimeZone = preparedTimeZone;
+        retry.parameterTypes = declaredTypes;
+        LongFunction<Optional<List<DataType>>> inferTypes = planVersion ->
+                keys.planAtVersion(OptionalLong.of(planVersion), retry::planWithCatalog)
+                        .map(bound -> listParameterTypes(bound, declaredTypes));
+        List<DataType> firstTypes = inferTypes.apply(version.getAsLong()).orElse(parameterTypes);
+        // Types that result from the transaction's own DDL are those of every attempt.
+        if (firstTypes.equals(parameterTypes) || !inferTypes.apply(describedVersion).equals(Optional.of(parameterTypes))) {
+            return null;
+        }
+        retry.parameterTypes = firstTypes;
+        return new Retry(retry, firstTypes);
+    }
+
+    private CommittedKeys createCommittedKeys() {
+        return new CommittedKeys(session, session.getServices().catalogStore().getCached());
+    }
+
+    /** A client may declare parameters that the text does not use. */
+    private static List<DataType> listParameterTypes(BoundStatement bound, List<DataType> declaredTypes) {
+        List<DataType> types = new ArrayList<>(bound.parameters().types());
+        types.addAll(declaredTypes.subList(Math.min(types.size(), declaredTypes.size()), declaredTypes.size()));
+        return List.copyOf(types);
     }
 
     @Override
@@ -159,6 +200,10 @@ final class PlannedStatement implements SessionStatement {
     }
 
     private StatementResult executeWrite(List<Value> parameters) {
+        if (isRetry && createCommittedKeys().findCommittedVersion(statement).isEmpty()) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                    "the parameters were bound for a retry, and the idempotency key has changed or expired since; bind them again");
+        }
         if (statement.kind() == Kind.CALL) {
             session.getCuts().releaseCutBeforeWrite();
         }

@@ -26,8 +26,14 @@ import org.jspecify.annotations.Nullable;
 /** Adds DDL to the session's transaction. */
 record SchemaStatements(GatewaySession session) {
     StatementResult runCommand(SchemaCommand command) {
-        return addChange(
-                command.getTag(), new SchemaChange.RunCommand(createResolver().resolveCommand(command)));
+        CommandResolver resolver = createResolver();
+        SchemaCommand resolved;
+        try {
+            resolved = resolver.resolveCommand(command);
+        } catch (SonmarException e) {
+            throw new CommittedKeys(session, resolver.catalog()).explainError(null, e);
+        }
+        return addChange(command.getTag(), new SchemaChange.RunCommand(resolved));
     }
 
     StatementResult changeAccounts(AccountStatement statement) {

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.session;
 
+import java.util.OptionalLong;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.AfterCommit;
 import com.sonmar.common.error.SonmarException;
@@ -142,6 +143,10 @@ final class Transaction {
 
     Optional<ChangeList.UsedKey> findFirstKey() {
         return changes.findFirstKey();
+    }
+
+    OptionalLong findFirstKeyVersion() {
+        return changes.findFirstKeyVersion(services.writeService());
     }
 
     RetryHistory getRetryHistory() {

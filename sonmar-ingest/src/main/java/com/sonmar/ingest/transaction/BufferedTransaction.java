@@ -343,6 +343,8 @@ final class BufferedTransaction implements WriteTransaction {
         } catch (RefusedUpdateException e) {
             history.lookUpAllKeys();
             rowCount = history.findRecordedRowCount(stepCount, digest).orElseThrow(() -> e);
+        } catch (SonmarException e) {
+            rowCount = recoverRowCount(digest, e);
         }
         return createWrite(history.findRecordedRowCount(stepCount, digest).orElse(rowCount), digest, false);
     }
@@ -370,7 +372,7 @@ final class BufferedTransaction implements WriteTransaction {
         try {
             rowCount = rows.readRows(sink, cut, permit, buffer.getMemory());
         } catch (SonmarException e) {
-            if (!INPUT_ERROR_CODES.matcher(e.getState().getCode()).matches()
+            if (!isInputError(e)
                     || (legacy == null && !history.lookUpKeys())) {
                 throw e;
             }
@@ -421,11 +423,37 @@ final class BufferedTransaction implements WriteTransaction {
             cut.getCut();
             return createWrite(recordedCount.getAsLong(), digest, legacyCount.isPresent());
         }
-        long rowCount = evaluateStatement(command, cut);
+        long rowCount;
+        try {
+            rowCount = evaluateStatement(command, cut);
+        } catch (SonmarException e) {
+            if (options.returnedRows() != null) {
+                throw e;
+            }
+            return createWrite(recoverRowCount(digest, e), digest, false);
+        }
         if (key != null && !command.listSourceTables().isEmpty()) {
             history.recordUncertainKeys(stepCount, rowCount);
         }
         return createWrite(recordedCount.orElse(rowCount), digest, false);
+    }
+
+    /**
+     * Returns the recorded row count of a retried write whose evaluation has failed, or else throws. A retry may be planned for the
+     * tables of its first attempt, and SQLSTATE 40001 would then repeat; so the commit decides whether it is another write.
+     */
+    private long recoverRowCount(WriteDigest digest, SonmarException error) {
+        boolean isConflict = error.getState() == SqlState.SERIALIZATION_FAILURE;
+        if (!history.isKnownRetry() || !(isConflict || isInputError(error))) {
+            throw error;
+        }
+        history.recordUncertainKeys(stepCount, -1);
+        OptionalLong recordedCount = history.findRecordedRowCount(stepCount, digest);
+        return isConflict ? recordedCount.orElse(0) : recordedCount.orElseThrow(() -> error);
+    }
+
+    private static boolean isInputError(SonmarException error) {
+        return INPUT_ERROR_CODES.matcher(error.getState().getCode()).matches();
     }
 
     private long evaluateStatement(WriteCommand command, CutEvaluator cut) {

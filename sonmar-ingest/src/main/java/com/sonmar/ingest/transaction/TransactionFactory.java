@@ -72,10 +72,11 @@ public final class TransactionFactory {
     /** See {@link WriteService#findCommittedVersion}. */
     public OptionalLong findCommittedVersion(TableDefinition table, String clientKey) {
         IdempotencyKey key = new IdempotencyKey(0, clientKey, table, null);
-        if (Futures.getResult(context.getLog().findOutcomes(List.of(key.getScopedKey())))
-                        .get(key.getScopedKey())
-                instanceof byte[] outcome) {
-            return OptionalLong.of(RecordedOutcome.decode(outcome).contentVersion());
+        Map<String, byte[]> outcomesByKey = Futures.getResult(context.getLog().findOutcomes(key.listLogKeys()));
+        for (String logKey : key.listLogKeys()) {
+            if (outcomesByKey.get(logKey) instanceof byte[] outcome) {
+                return OptionalLong.of(RecordedOutcome.decode(outcome).contentVersion());
+            }
         }
         return LegacyWrite.findWrite(context.getLog(), key) instanceof LegacyWrite legacy
                 ? legacy.findCatalogVersion()

@@ -29,6 +29,25 @@ import org.junit.jupiter.api.Test;
 
 class CatalogStoreTest extends SingleServerTest {
     @Test
+    void definitionsOutlastTheirVersionUntilALaterContentVersionExpires() {
+        ZooKeeperMetadataClient client = ensemble.connect("writer");
+        CatalogStore store = client.getCatalogStore();
+        long firstId = createTable(client, "events");
+        long secondId = createTable(client, "orders");
+        store.setTieringPaused(firstId, true);
+        long pinnedVersion = store.readLatest().getVersion();
+        client.getPinRegistry().acquire(pinnedVersion);
+        store.dropTable(secondId);
+        assertThat(client.getPinRegistry().advanceHorizon()).isEqualTo(pinnedVersion);
+
+        CatalogStore reader = ensemble.connect("reader").getCatalogStore();
+        reader.readHistory();
+        assertFails(() -> reader.getVersion(secondId), SqlState.SNAPSHOT_TOO_OLD);
+        assertThat(reader.getDefinitions(secondId).findTable("orders")).isPresent();
+        assertFails(() -> reader.getDefinitions(firstId), SqlState.SNAPSHOT_TOO_OLD);
+    }
+
+    @Test
     void everyVersionIsReadableFromAnotherProcess() {
         ZooKeeperMetadataClient writer = ensemble.connect("writer");
         CatalogStore store = writer.getCatalogStore();

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.sql.Types;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
 import java.io.StringReader;
@@ -299,6 +301,92 @@ class IdempotencyKeyTest {
     }
 
     @Test
+    void retriedVersionedLoadAfterDropColumnReportsItsRowCount() throws Exception {
+        client.execute("CREATE TABLE versioned (id int PRIMARY KEY, amount int, weight real) WITH (version_column = 'amount')");
+        assertThat(copyRows("versioned", "1,1,0.1\n2,1,0.1\n")).isEqualTo(2);
+        client.execute("ALTER TABLE versioned DROP COLUMN weight");
+
+        assertThat(copyRows("versioned", "1,1,0.1\n2,1,0.1\n")).isEqualTo(2);
+
+        assertThatThrownBy(() -> copyRows("versioned", "3,1,0.1\n")).hasMessageContaining("a different write");
+        assertThat(client.queryRows("TABLE versioned")).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            widened_value  | real | 0.123456789 | 0.987654321 | ALTER b TYPE double precision
+            replaced_date  | text | 2024-01-01  | 2024-01-02  | DROP b, ADD b date
+            replaced_value | text | abc         | 7           | DROP b, ADD b int
+            """)
+    void retryAfterAlterTableInfersTheParameterTypesOfItsFirstAttempt(
+            String table, String type, String value, String otherValue, String action) throws SQLException {
+        client.execute("CREATE TABLE %s (id int PRIMARY KEY, b %s)".formatted(table, type));
+        String insert = "INSERT INTO " + table + " (id, b) VALUES (1, ?)";
+        String update = "UPDATE " + table + " SET b = ?";
+        String preparedUpdate = "DEALLOCATE ALL; PREPARE change AS UPDATE " + table + " SET b = $1";
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(executeUntyped("insert", insert, value)).isOne();
+            client.execute("BEGIN");
+            assertThat(executeUntyped("update", update, value)).isOne();
+            assertThat(executeUntyped("", update, value)).isOne();
+            client.execute("COMMIT");
+            client.execute(preparedUpdate);
+            client.execute(SET_KEY);
+            assertThat(client.execute("EXECUTE change('" + value + "')")).isOne();
+            if (attempt == 0) {
+                client.execute("ALTER TABLE " + table + " " + action);
+            }
+        }
+
+        assertThatThrownBy(() -> executeUntyped("insert", insert, otherValue)).hasMessageContaining("a different write");
+        assertThatThrownBy(() -> executeUntyped("update", update, otherValue)).hasMessageContaining("a different write");
+        // A new write with the statement of a retry has the current type.
+        client.execute("EXECUTE change('" + otherValue + "')");
+        assertThat(client.queryValue("SELECT b::text FROM " + table)).isEqualTo(otherValue);
+    }
+
+    @Test
+    void retryWithItsOwnDdlInfersTheParameterTypesOfItsFirstAttempt() throws SQLException {
+        client.execute("CREATE TABLE commented (b real)");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            client.execute("BEGIN; COMMENT ON TABLE commented IS 'loaded'");
+            assertThat(executeUntyped("insert", "INSERT INTO commented VALUES (?)", "0.123456789")).isOne();
+            client.execute("COMMIT");
+            client.execute("ALTER TABLE commented ALTER b TYPE double precision");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("The outcome has the catalog version of the commit, and not that of the write")
+    void retryInfersTheParameterTypeThatChangedBeforeItsFirstCommit() throws SQLException {
+        client.execute("CREATE TABLE overtaken (b real)");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            client.execute("BEGIN");
+            executeUntyped("insert", "INSERT INTO overtaken VALUES (?)", "0.123456789");
+            cluster.execute("ALTER TABLE overtaken ALTER b TYPE double precision");
+            client.execute("COMMIT");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            swapped | CREATE TABLE %1$s_new (id int); INSERT INTO %1$s_new VALUES (1); ALTER TABLE %1$s RENAME TO %1$s_old; ALTER TABLE %1$s_new RENAME TO %1$s
+            rebuilt | CREATE TABLE %1$s_new AS SELECT 1 AS id; ALTER TABLE %1$s RENAME TO %1$s_old; ALTER TABLE %1$s_new RENAME TO %1$s
+            viewed  | INSERT INTO %1$s VALUES (1); DROP TABLE IF EXISTS %1$s_new; CREATE TABLE %1$s_new (id int); CREATE VIEW %1$s_view AS TABLE %1$s_new
+            schemed | INSERT INTO %1$s VALUES (1); DROP SCHEMA %1$s CASCADE
+            emptied | INSERT INTO %1$s VALUES (1); DROP TABLE %1$s.member; DROP SCHEMA %1$s
+            """)
+    void retryWhoseDdlCannotRunTwiceSaysThatItWasApplied(String table, String statements) throws SQLException {
+        client.execute("CREATE TABLE %1$s (id int); CREATE SCHEMA %1$s; CREATE TABLE %1$s.member (id int)".formatted(table));
+        String message = SET_KEY + statements.formatted(table);
+        client.execute(message);
+
+        assertThatThrownBy(() -> client.execute(message)).hasMessageContaining("was applied");
+
+        assertThat(client.queryRows("TABLE " + table)).hasSize(1);
+    }
+
+    @Test
     void retryAfterAlterTableMayHaveAnotherOffsetAndComments() throws SQLException {
         client.execute("CREATE TABLE stock (id integer PRIMARY KEY, n integer); INSERT INTO stock VALUES (1, 0)");
         client.execute(SET_KEY + "UPDATE stock SET n = n + 1; ALTER TABLE stock ADD note text; " + SET_KEY);
@@ -384,6 +472,14 @@ class IdempotencyKeyTest {
                 .unwrap(PGConnection.class)
                 .getCopyAPI()
                 .copyIn("COPY " + table + " (id, amount, weight) FROM STDIN (FORMAT csv)", new StringReader(rows));
+    }
+
+    private int executeUntyped(String key, String sql, String value) throws SQLException {
+        client.execute("SET sonmar.idempotency_key = '" + key + "'");
+        try (PreparedStatement statement = client.connection().prepareStatement(sql)) {
+            statement.setObject(1, value, Types.OTHER);
+            return statement.executeUpdate();
+        }
     }
 
     private void assertReuseIsRefused(String sql, @Nullable Object firstValue, Object secondValue) throws SQLException {
