@@ -1,6 +1,5 @@
 package com.sonmar.pgwire;
 
-import com.sonmar.pgwire.PreparedStatements.Prepared;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -14,6 +13,7 @@ import com.sonmar.functions.format.BinaryFormat;
 import com.sonmar.functions.format.ExponentLimit;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.functions.format.TypeOids;
+import com.sonmar.pgwire.PreparedStatements.Prepared;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -51,19 +51,22 @@ final class BindParameters {
 
     /** Returns the statement of {@link SessionStatement#findRetry}, unless a binary value is encoded for another type than it has there. */
     static Prepared resolveRetry(Prepared prepared, Formats formats) {
-        if (prepared.statement() == null || !(prepared.statement().findRetry() instanceof SessionStatement.Retry retry)) {
+        if (prepared.statement() == null
+                || !(prepared.statement().findRetry() instanceof SessionStatement.Retry retry)) {
             return prepared;
         }
         List<DataType> types = prepared.description().parameterTypes();
         formats.requireValueCount(types.size(), "parameters");
         if (IntStream.range(0, types.size())
-                .anyMatch(index -> formats.isBinary(index) && !types.get(index).equals(retry.parameterTypes().get(index)))) {
+                .anyMatch(index -> formats.isBinary(index)
+                        && !types.get(index).equals(retry.parameterTypes().get(index)))) {
             return prepared;
         }
         return new Prepared(
                 prepared.sql(),
                 retry.statement(),
-                new SessionStatement.Description(retry.parameterTypes(), prepared.description().columns()),
+                new SessionStatement.Description(
+                        retry.parameterTypes(), prepared.description().columns()),
                 prepared.parameterOids());
     }
 

@@ -138,8 +138,8 @@ final class QueryHandler implements AutoCloseable {
         Prepared described = statements.bindStatement(statementName);
         Formats parameterFormats = Formats.read(body);
         Prepared prepared = BindParameters.resolveRetry(described, parameterFormats);
-        List<Value> parameters =
-                BindParameters.readValues(body, parameterFormats, prepared.description().parameterTypes(), session.getTimeZone());
+        List<Value> parameters = BindParameters.readValues(
+                body, parameterFormats, prepared.description().parameterTypes(), session.getTimeZone());
         Formats resultFormats = Formats.read(body);
         body.requireEnd();
         List<ResultColumn> columns = prepared.description().columns();

@@ -2,9 +2,8 @@ package com.sonmar.gateway.pgcatalog;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import java.util.regex.MatchResult;
-import com.google.common.collect.Maps;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
 import com.sonmar.archive.Archive;
 import com.sonmar.common.schema.CatalogObject.Account;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 

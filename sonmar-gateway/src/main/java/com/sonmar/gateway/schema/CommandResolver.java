@@ -67,7 +67,8 @@ public record CommandResolver(SearchPath searchPath, Catalog catalog, String tim
     public String resolveName(String encodedName, boolean allowsMissingSchema) {
         RelationName name = RelationName.decode(encodedName);
         if (searchPath.denotesCatalogTable(name, catalog)) {
-            throw SqlState.INSUFFICIENT_PRIVILEGE.toException("permission denied: \"%s\" is a system catalog", name.name());
+            throw SqlState.INSUFFICIENT_PRIVILEGE.toException(
+                    "permission denied: \"%s\" is a system catalog", name.name());
         }
         if (name.schema() != null && !allowsMissingSchema && !name.schema().equals(Schema.TEMPORARY_ALIAS)) {
             catalog.getSchema(name.schema());

@@ -1,12 +1,12 @@
 package com.sonmar.gateway.schema;
 
-import com.sonmar.gateway.pgcatalog.PostgresCatalog;
 import com.google.common.base.Ascii;
 import com.google.common.base.Preconditions;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Schema;
 import com.sonmar.common.schema.RelationName;
 import com.sonmar.common.security.Privilege;
+import com.sonmar.gateway.pgcatalog.PostgresCatalog;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.metadata.Catalog;
 import java.util.List;
@@ -92,7 +92,9 @@ public record SearchPath(List<String> schemaNames, String temporaryName) {
     /** Returns whether {@code name} denotes a table of {@code pg_catalog}, which has no stored name. */
     public boolean denotesCatalogTable(RelationName name, Catalog catalog) {
         return PostgresCatalog.hasCatalogTable(name.name())
-                && (name.schema() == null ? !hidesCatalogTable(name.name(), catalog) : name.schema().equals("pg_catalog"));
+                && (name.schema() == null
+                        ? !hidesCatalogTable(name.name(), catalog)
+                        : name.schema().equals("pg_catalog"));
     }
 
     /** Returns whether a relation called {@code name} precedes {@code pg_catalog}, which follows only the temporary schema unless the path has it. */

@@ -2,21 +2,20 @@ package com.sonmar.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sonmar.ingest.WriteService;
-import java.util.OptionalLong;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.hash.HashCode;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.MergeAction;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
+import com.sonmar.ingest.WriteService;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -129,13 +128,16 @@ final class ChangeList {
     }
 
     Optional<UsedKey> findFirstKey() {
-        return firstKeyIndex < changes.size() ? Optional.ofNullable(((Write) changes.get(firstKeyIndex)).key()) : Optional.empty();
+        return firstKeyIndex < changes.size()
+                ? Optional.ofNullable(((Write) changes.get(firstKeyIndex)).key())
+                : Optional.empty();
     }
 
     /** Returns the catalog version at which the first key had committed, when it was first looked up. */
     OptionalLong findFirstKeyVersion(WriteService writeService) {
         return findFirstKey()
-                .map(first -> versionsByKey.computeIfAbsent(first, _ -> writeService.findCommittedVersion(first.table(), first.key())))
+                .map(first -> versionsByKey.computeIfAbsent(
+                        first, _ -> writeService.findCommittedVersion(first.table(), first.key())))
                 .orElse(OptionalLong.empty());
     }
 

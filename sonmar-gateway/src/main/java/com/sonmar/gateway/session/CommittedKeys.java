@@ -1,6 +1,5 @@
 package com.sonmar.gateway.session;
 
-import java.util.regex.Pattern;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
@@ -16,6 +15,7 @@ import com.sonmar.sql.syntax.StatementNode;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,8 @@ record CommittedKeys(GatewaySession session, Catalog catalog) {
     /** Returns the catalog version at which the transaction of {@code statement} has committed. Its first key is looked up only once. */
     OptionalLong findCommittedVersion(DataStatement statement) {
         String key = findSessionKey();
-        OptionalLong version = key == null ? OptionalLong.empty() : findVersion(findTable(findTargetName(statement)), key);
+        OptionalLong version =
+                key == null ? OptionalLong.empty() : findVersion(findTable(findTargetName(statement)), key);
         return version.isPresent() ? version : session.getTransaction().findFirstKeyVersion();
     }
 
@@ -50,7 +51,8 @@ record CommittedKeys(GatewaySession session, Catalog catalog) {
     Optional<BoundStatement> planAtVersion(OptionalLong version, Function<Catalog, BoundStatement> planner) {
         if (version.isPresent()) {
             try {
-                return Optional.of(planner.apply(session.getServices().catalogStore().getDefinitions(version.getAsLong())));
+                return Optional.of(
+                        planner.apply(session.getServices().catalogStore().getDefinitions(version.getAsLong())));
             } catch (SonmarException e) {
                 if (!(e instanceof SqlException) && e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
                     throw e;
@@ -67,7 +69,9 @@ record CommittedKeys(GatewaySession session, Catalog catalog) {
             case SchemaChange.RunCommand(SchemaCommand.Alter alter) -> alter.name();
             case null, default -> null;
         };
-        return DEFINITION_ERROR_CODES.matcher(error.getState().getCode()).matches() ? explainTableError(findTable(tableName), error) : error;
+        return DEFINITION_ERROR_CODES.matcher(error.getState().getCode()).matches()
+                ? explainTableError(findTable(tableName), error)
+                : error;
     }
 
     /** Returns whether {@code key} has committed a write to the target of {@code statement}. */

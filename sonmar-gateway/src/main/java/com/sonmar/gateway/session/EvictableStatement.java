@@ -1,10 +1,10 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.pgwire.SessionStatement;
 import com.sonmar.pgwire.StatementResult;
+import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.Statement;
 import java.lang.ref.SoftReference;
 import java.util.List;
@@ -25,7 +25,8 @@ final class EvictableStatement implements SessionStatement {
     private @Nullable Preparation preparation;
 
     /** What {@link #describe} has determined, which a rebuilt statement must not take from the session's later state. */
-    private record Preparation(List<DataType> declaredTypes, List<DataType> parameterTypes, String timeZone, long contentVersion) {}
+    private record Preparation(
+            List<DataType> declaredTypes, List<DataType> parameterTypes, String timeZone, long contentVersion) {}
 
     /** {@code parser} parses {@code syntax} from {@code sql} again, and must not retain it. */
     EvictableStatement(GatewaySession session, String sql, Statement syntax, Supplier<Statement> parser) {
@@ -46,7 +47,13 @@ final class EvictableStatement implements SessionStatement {
     @Override
     public Description describe(List<DataType> declaredTypes) {
         Description description = loadStatement().describe(declaredTypes);
-        preparation = new Preparation(declaredTypes, description.parameterTypes(), session.getTimeZone(), writesParameters ? session.getServices().catalogStore().getCached().getContentVersion() : 0);
+        preparation = new Preparation(
+                declaredTypes,
+                description.parameterTypes(),
+                session.getTimeZone(),
+                writesParameters
+                        ? session.getServices().catalogStore().getCached().getContentVersion()
+                        : 0);
         return description;
     }
 

@@ -35,8 +35,10 @@ record ExecuteStatement(GatewaySession session, Command.Execute command) impleme
                     "prepared statement \"%s\" expects %d parameters, but got %d",
                     command.name(), types.size(), command.arguments().size());
         }
-        if (prepared.statement() instanceof SessionStatement statement && statement.findRetry() instanceof Retry retry) {
-            return ((PlannedStatement) retry.statement()).executeWithArguments(createArgumentQuery(retry.parameterTypes()));
+        if (prepared.statement() instanceof SessionStatement statement
+                && statement.findRetry() instanceof Retry retry) {
+            return ((PlannedStatement) retry.statement())
+                    .executeWithArguments(createArgumentQuery(retry.parameterTypes()));
         }
         return switch (loadStatement(prepared)) {
             case null -> new StatementResult.Completion("EXECUTE");

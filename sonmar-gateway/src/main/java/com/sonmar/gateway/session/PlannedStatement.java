@@ -1,7 +1,5 @@
 package com.sonmar.gateway.session;
 
-import java.util.function.LongFunction;
-import java.util.OptionalLong;
 import com.google.common.collect.Streams;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
@@ -38,7 +36,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -114,12 +114,13 @@ final class PlannedStatement implements SessionStatement {
         retry.isRetry = true;
         retry.preparedTimeZone = preparedTimeZone;
         retry.parameterTypes = declaredTypes;
-        LongFunction<Optional<List<DataType>>> inferTypes = planVersion ->
-                keys.planAtVersion(OptionalLong.of(planVersion), retry::planWithCatalog)
+        LongFunction<Optional<List<DataType>>> inferTypes =
+                planVersion -> keys.planAtVersion(OptionalLong.of(planVersion), retry::planWithCatalog)
                         .map(bound -> listParameterTypes(bound, declaredTypes));
         List<DataType> firstTypes = inferTypes.apply(version.getAsLong()).orElse(parameterTypes);
         // Types that result from the transaction's own DDL are those of every attempt.
-        if (firstTypes.equals(parameterTypes) || !inferTypes.apply(describedVersion).equals(Optional.of(parameterTypes))) {
+        if (firstTypes.equals(parameterTypes)
+                || !inferTypes.apply(describedVersion).equals(Optional.of(parameterTypes))) {
             return null;
         }
         retry.parameterTypes = firstTypes;

@@ -1,6 +1,5 @@
 package com.sonmar.gateway.session;
 
-import java.util.OptionalLong;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.AfterCommit;
 import com.sonmar.common.error.SonmarException;
@@ -24,6 +23,7 @@ import com.sonmar.union.Cut;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;

@@ -372,8 +372,7 @@ final class BufferedTransaction implements WriteTransaction {
         try {
             rowCount = rows.readRows(sink, cut, permit, buffer.getMemory());
         } catch (SonmarException e) {
-            if (!isInputError(e)
-                    || (legacy == null && !history.lookUpKeys())) {
+            if (!isInputError(e) || (legacy == null && !history.lookUpKeys())) {
                 throw e;
             }
             rows.skipRemainingInput();

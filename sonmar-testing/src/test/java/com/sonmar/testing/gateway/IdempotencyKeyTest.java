@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.sql.Types;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
 import java.io.StringReader;
@@ -13,6 +11,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** An idempotency key names one request. Each test has tables of its own. */
@@ -302,7 +302,8 @@ class IdempotencyKeyTest {
 
     @Test
     void retriedVersionedLoadAfterDropColumnReportsItsRowCount() throws Exception {
-        client.execute("CREATE TABLE versioned (id int PRIMARY KEY, amount int, weight real) WITH (version_column = 'amount')");
+        client.execute(
+                "CREATE TABLE versioned (id int PRIMARY KEY, amount int, weight real) WITH (version_column = 'amount')");
         assertThat(copyRows("versioned", "1,1,0.1\n2,1,0.1\n")).isEqualTo(2);
         client.execute("ALTER TABLE versioned DROP COLUMN weight");
 
@@ -338,8 +339,10 @@ class IdempotencyKeyTest {
             }
         }
 
-        assertThatThrownBy(() -> executeUntyped("insert", insert, otherValue)).hasMessageContaining("a different write");
-        assertThatThrownBy(() -> executeUntyped("update", update, otherValue)).hasMessageContaining("a different write");
+        assertThatThrownBy(() -> executeUntyped("insert", insert, otherValue))
+                .hasMessageContaining("a different write");
+        assertThatThrownBy(() -> executeUntyped("update", update, otherValue))
+                .hasMessageContaining("a different write");
         // A new write with the statement of a retry has the current type.
         client.execute("EXECUTE change('" + otherValue + "')");
         assertThat(client.queryValue("SELECT b::text FROM " + table)).isEqualTo(otherValue);
@@ -350,7 +353,8 @@ class IdempotencyKeyTest {
         client.execute("CREATE TABLE commented (b real)");
         for (int attempt = 0; attempt < 2; attempt++) {
             client.execute("BEGIN; COMMENT ON TABLE commented IS 'loaded'");
-            assertThat(executeUntyped("insert", "INSERT INTO commented VALUES (?)", "0.123456789")).isOne();
+            assertThat(executeUntyped("insert", "INSERT INTO commented VALUES (?)", "0.123456789"))
+                    .isOne();
             client.execute("COMMIT");
             client.execute("ALTER TABLE commented ALTER b TYPE double precision");
         }
@@ -377,7 +381,8 @@ class IdempotencyKeyTest {
             emptied | INSERT INTO %1$s VALUES (1); DROP TABLE %1$s.member; DROP SCHEMA %1$s
             """)
     void retryWhoseDdlCannotRunTwiceSaysThatItWasApplied(String table, String statements) throws SQLException {
-        client.execute("CREATE TABLE %1$s (id int); CREATE SCHEMA %1$s; CREATE TABLE %1$s.member (id int)".formatted(table));
+        client.execute(
+                "CREATE TABLE %1$s (id int); CREATE SCHEMA %1$s; CREATE TABLE %1$s.member (id int)".formatted(table));
         String message = SET_KEY + statements.formatted(table);
         client.execute(message);
 

@@ -208,13 +208,14 @@ class SchemaChangeTest {
     @Test
     void writeDoesNotReachATableThatACatalogHides() throws SQLException {
         try (SqlClient client = new SqlClient(cluster.openConnection())) {
-        client.execute("CREATE TABLE pg_tables AS SELECT 1 AS id");
-        for (String sql : List.of("INSERT INTO pg_tables VALUES (2)", "UPDATE pg_tables SET id = 2", "DELETE FROM pg_tables")) {
-            client.assertFails("0A000", sql);
+            client.execute("CREATE TABLE pg_tables AS SELECT 1 AS id");
+            for (String sql : List.of(
+                    "INSERT INTO pg_tables VALUES (2)", "UPDATE pg_tables SET id = 2", "DELETE FROM pg_tables")) {
+                client.assertFails("0A000", sql);
+            }
+            assertThat(client.queryRows("TABLE public.pg_tables")).containsExactly(List.of("1"));
+            client.execute("DROP TABLE public.pg_tables");
         }
-        assertThat(client.queryRows("TABLE public.pg_tables")).containsExactly(List.of("1"));
- client.execute("DROP TABLE public.pg_tables");
-}
     }
 
     private static int checkTotals(SqlClient client, AtomicInteger batchCount) throws SQLException {

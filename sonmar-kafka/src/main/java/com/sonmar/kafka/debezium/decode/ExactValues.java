@@ -47,7 +47,8 @@ final class ExactValues {
                 !TIMESTAMP.matcher(value.asText()).matches()
                         || MIDNIGHT.matcher(value.asText()).matches();
             // Debezium converts a timetz to UTC, and so loses both its offset and its local time.
-            case TIME -> !TIMESTAMP.matcher(value.asText()).matches() && !value.asText().endsWith("Z");
+            case TIME ->
+                !TIMESTAMP.matcher(value.asText()).matches() && !value.asText().endsWith("Z");
             case VARCHAR -> type.precision() == 0 || value.asText().codePoints().count() <= type.precision();
             default -> true;
         };
