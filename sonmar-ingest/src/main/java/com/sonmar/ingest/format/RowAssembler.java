@@ -2,7 +2,6 @@ package com.sonmar.ingest.format;
 
 import com.google.common.base.Ascii;
 import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.DictionaryBuilder;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
@@ -51,8 +50,7 @@ final class RowAssembler {
     /** What a builder takes for each row, also for a NULL, beside the bytes of its input. */
     private static final int CELL_BYTES = Long.BYTES + 1;
 
-    /** An entry in a string column's dictionary also has an offset. */
-    private static final int DICTIONARY_ENTRY_BYTES = DictionaryBuilder.TABLE_BYTES_PER_ENTRY + Integer.BYTES;
+    private static final int ROWS_PER_DICTIONARY_CHECK = 16;
 
     private static final int VALUE_STEP_BYTES = 64 << 10;
     private static final int MAX_QUOTED_LENGTH = 100;
@@ -65,7 +63,6 @@ final class RowAssembler {
     private final VectorBuilder[] builders;
     private final LongConsumer reserveMemory;
     private final int maxRowCount;
-    private final long stringColumnCount;
 
     /** By column, the number of the last row that had an explicit NULL. */
     private final long[] lastNullRows;
@@ -84,6 +81,7 @@ final class RowAssembler {
     private long jsonbByteCount;
     private long objectByteCount;
     private long reservedValueBytes;
+    private long reservedDictionaryBytes;
     private int reservedElementCount;
     private long rowElementCount;
     private long rowNumber = 1;
@@ -103,9 +101,6 @@ final class RowAssembler {
                 Integer.highestOneBit(MAX_BATCH_BYTES / Math.max(1, CELL_BYTES * types.length)),
                 INITIAL_CAPACITY,
                 Batch.TARGET_ROW_COUNT);
-        this.stringColumnCount = Stream.of(types)
-                .filter(type -> type.getRepresentation() == Representation.BYTES)
-                .count();
         this.textFormat = new TextFormat(timeZone);
         this.ambiguityCheck = new AmbiguityCheck(timeZone);
         this.builders = new VectorBuilder[types.length];
@@ -294,6 +289,10 @@ final class RowAssembler {
             rowCount++;
             rowNumber++;
             reserveNextRow();
+            // A dictionary of distinct values doubles at the row after a power of 2.
+            if (rowCount > INITIAL_CAPACITY && rowCount % ROWS_PER_DICTIONARY_CHECK == 1) {
+                reserveDictionaries(usedBuilders);
+            }
         }
         if (rowCount == 0) {
             return null;
@@ -332,15 +331,22 @@ final class RowAssembler {
         }
     }
 
-    private long estimateBuilderBytes(long capacity) {
-        return capacity * CELL_BYTES * types.length
-                + Math.min(capacity, VectorBuilder.MAX_DICTIONARY_SIZE) * DICTIONARY_ENTRY_BYTES * stringColumnCount;
+    /** A dictionary takes far more than its values if they are short and distinct. */
+    private void reserveDictionaries(VectorBuilder[] usedBuilders) {
+        long tableBytes = 0;
+        for (VectorBuilder builder : usedBuilders) {
+            tableBytes += builder.getDictionaryTableBytes();
+        }
+        if (tableBytes > reservedDictionaryBytes) {
+            reserveMemory.accept(tableBytes - reservedDictionaryBytes);
+            reservedDictionaryBytes = tableBytes;
+        }
     }
 
     /** The builders double their capacity. */
     private void reserveNextRow() {
         if (rowCount >= Math.max(INITIAL_CAPACITY, reservedRowCount) && rowCount < maxRowCount) {
-            reserveMemory.accept(estimateBuilderBytes(2L * rowCount) - estimateBuilderBytes(reservedRowCount));
+            reserveMemory.accept((2L * rowCount - reservedRowCount) * CELL_BYTES * types.length);
             reservedRowCount = 2 * rowCount;
         }
     }

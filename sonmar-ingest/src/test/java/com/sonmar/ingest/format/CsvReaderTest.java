@@ -148,6 +148,9 @@ class CsvReaderTest {
         readFirstBatch(Collections.nCopies(100, DataType.TEXT), rows, reservedBytes);
 
         assertThat(reservedBytes).hasValueGreaterThan(56L * 100 * 100);
+        reservedBytes.set(0);
+        readFirstBatch(Collections.nCopies(100, DataType.TEXT), rows.replaceAll("\\d+", "1"), reservedBytes);
+        assertThat(reservedBytes).as("for equal values").hasValueLessThan(20L * 100 * 100);
     }
 
     private static void readFirstBatch(List<DataType> types, String rows, AtomicLong reservedBytes) throws IOException {
