@@ -231,16 +231,28 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
             IncrementalView.Version target, Optional<SummaryRead> cells, CacheResult cube, MemoryBudget memory) {
         List<CacheResult> parts = new ArrayList<>(List.of(cube));
         List<ChangeWindow> windows = new ArrayList<>(cube.summary().windows());
-        cells.ifPresent(read -> {
+        for (SummaryRead read : cells.map(first -> addEdgeRead(target, first, windows)).orElse(List.of())) {
             parts.addAll(scanCells(read, memory));
             windows.add(new ChangeWindow(
                     read.times(),
                     Positions.of(archive.loadCoverage(target.cut().entry()).positions())));
-        });
+        }
         if (parts.stream().allMatch(CacheResult::hasOutput)) {
             parts.add(stepper.requestDelta(target, windows, null, LoadPolicy.WAITING, memory));
         }
         return CacheResult.addDeltas(parts);
+    }
+
+    /**
+     * Returns {@code read}, and that of another summary for times that neither it nor {@code windows} has. An hourly summary of a day leaves
+     * up to an hour of rows at each bound, which the minutes of a shorter one may cover.
+     */
+    private List<SummaryRead> addEdgeRead(IncrementalView.Version target, SummaryRead read, List<ChangeWindow> windows) {
+        TimeRanges covered = windows.stream().map(ChangeWindow::times).reduce(read.times(), TimeRanges::unite);
+        SummaryQuery edges = read.query().excludeTimes(covered);
+        return edges.times().intersect(target.plan().findHistory()).isEmpty()
+                ? List.of(read)
+                : Stream.concat(Stream.of(read), edges.planRead(archive.loadSummaries(target.cut().entry())).stream()).toList();
     }
 
     private List<CacheResult> scanCells(SummaryRead read, MemoryBudget memory) {
