@@ -14,6 +14,9 @@ A part that lacks its rows cancels the other parts of its delta after 100 ms.
 
 Our first guess was that it would be enough to finish the canceled steps. It was not: 16 of them then ran for each view, in the order of their arrival, and a worker had 7,000 requests at once instead of 3,000.
 
+An independent tester, which is a model, found that the first version deadlocked: a catch-up held its turn while it waited for an earlier refresh that had awaited the view's first state, and that one waited for the turn.
+A refresh now leaves that order before it waits for its turn.
+
 **Cost.** Such a refresh starts a virtual thread. A canceled query of a repeated panel can use the workers for another minute.
 
-**Tests.** `SharedViewTest.viewThatIsBehindReadsEachRowOnceAlthoughRefreshesAreCanceled` and `DeltaFanOutTest.cancelsAPendingPartAfterAnotherHasLackedItsRows`.
+**Tests.** `SharedViewTest.viewThatIsBehindReadsEachRowOnceAlthoughRefreshesAreCanceled`, `refreshesThatAwaitTheFirstStateCanCatchUp` and `DeltaFanOutTest.cancelsAPendingPartAfterAnotherHasLackedItsRows`.

@@ -231,7 +231,8 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
             IncrementalView.Version target, Optional<SummaryRead> cells, CacheResult cube, MemoryBudget memory) {
         List<CacheResult> parts = new ArrayList<>(List.of(cube));
         List<ChangeWindow> windows = new ArrayList<>(cube.summary().windows());
-        for (SummaryRead read : cells.map(first -> addEdgeRead(target, first, windows)).orElse(List.of())) {
+        for (SummaryRead read :
+                cells.map(first -> addEdgeRead(target, first, windows)).orElse(List.of())) {
             parts.addAll(scanCells(read, memory));
             windows.add(new ChangeWindow(
                     read.times(),
@@ -247,12 +248,19 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
      * Returns {@code read}, and that of another summary for times that neither it nor {@code windows} has. An hourly summary of a day leaves
      * up to an hour of rows at each bound, which the minutes of a shorter one may cover.
      */
-    private List<SummaryRead> addEdgeRead(IncrementalView.Version target, SummaryRead read, List<ChangeWindow> windows) {
+    private List<SummaryRead> addEdgeRead(
+            IncrementalView.Version target, SummaryRead read, List<ChangeWindow> windows) {
         TimeRanges covered = windows.stream().map(ChangeWindow::times).reduce(read.times(), TimeRanges::unite);
         SummaryQuery edges = read.query().excludeTimes(covered);
         return edges.times().intersect(target.plan().findHistory()).isEmpty()
                 ? List.of(read)
-                : Stream.concat(Stream.of(read), edges.planRead(archive.loadSummaries(target.cut().entry())).stream()).toList();
+                : Stream.concat(
+                                Stream.of(read),
+                                edges
+                                        .planRead(archive.loadSummaries(
+                                                target.cut().entry()))
+                                        .stream())
+                        .toList();
     }
 
     private List<CacheResult> scanCells(SummaryRead read, MemoryBudget memory) {

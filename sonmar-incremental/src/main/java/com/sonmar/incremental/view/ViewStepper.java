@@ -64,6 +64,9 @@ record ViewStepper(CachePeers peers, TableSnapshots snapshots, MemoryPool pool, 
      * when its turn comes. The output is not reserved.
      */
     Optional<CacheResult> catchUpView(IncrementalView view, IncrementalView.Version target, LoadPolicy policy) {
+        // A running catch-up may wait for the waiting refreshes, so none of those may wait for it.
+        view.getWaitingRefreshes().awaitEarlierRefreshes(target);
+        view.getWaitingRefreshes().removeRefresh(target);
         AtomicBoolean isAwaited = new AtomicBoolean(true);
         long startTime = target.plan().conditions().times().findMinTime();
         Supplier<Optional<CacheResult>> step = () -> {

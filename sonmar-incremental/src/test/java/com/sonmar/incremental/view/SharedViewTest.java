@@ -20,6 +20,7 @@ import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.time.TimeRanges;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -30,6 +31,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,26 +119,53 @@ class SharedViewTest {
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             Views views = new Views(
                     holdDeltas(worker), tables.getContext().snapshots(), tables::getPositions, pool, 1 << 20, _ -> {});
-            upsertRows(tables);
-            Positions positions = tables.getPositions();
-            release = new CompletableFuture<>();
-
-            List<Future<CacheOutcome>> refreshes = new ArrayList<>();
-            try {
-                for (int seconds : List.of(0, 7, 1, 6, 2, 5, 3, 4)) {
-                    long nowMicros = NOW + seconds * SECOND;
-                    refreshes.add(threads.submit(() -> checkRefresh(tables, views, nowMicros, positions)));
-                    await().until(() -> callCount.get() == 1);
-                }
-                await().until(() ->
-                        views.listViews().getFirst().getWaitingRefreshes().countRefreshes() == 8);
-            } finally {
-                release.complete(true);
-            }
+            List<Future<CacheOutcome>> refreshes =
+                    startWaitingRefreshes(tables, views, threads, List.of(0, 7, 1, 6, 2, 5, 3, 4));
 
             assertThat(refreshes).allMatch(refresh -> Futures.getResult(refresh).hasOutput());
             assertThat(removedTimes).hasSize(7).allMatch(times -> times.getLength() == SECOND);
         }
+    }
+
+    @RepeatedTest(5)
+    void refreshesThatAwaitTheFirstStateCanCatchUp(@TempDir Path directory) throws IOException {
+        try (TableFixture tables = new TableFixture(directory, 1 << 28);
+                LocalWorker worker = new LocalWorker(tables);
+                ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Views views = new Views(
+                    holdDeltas(worker), tables.getContext().snapshots(), tables::getPositions, pool, 1 << 20, _ -> {});
+            try {
+                List<Future<CacheOutcome>> refreshes =
+                        startWaitingRefreshes(tables, views, threads, List.of(0, 28, 12, 26, 14, 24, 16, 22));
+
+                await().atMost(Duration.ofMinutes(1))
+                        .until(() -> refreshes.stream().allMatch(Future::isDone));
+                assertThat(refreshes).allMatch(refresh -> refresh.resultNow().hasOutput());
+            } finally {
+                threads.shutdownNow();
+            }
+        }
+    }
+
+    /** Returns once a refresh for each of {@code offsetSeconds} has waited for the view's first state. */
+    private List<Future<CacheOutcome>> startWaitingRefreshes(
+            TableFixture tables, Views views, ExecutorService threads, List<Integer> offsetSeconds) {
+        upsertRows(tables);
+        Positions positions = tables.getPositions();
+        release = new CompletableFuture<>();
+        List<Future<CacheOutcome>> refreshes = new ArrayList<>();
+        try {
+            for (int seconds : offsetSeconds) {
+                long nowMicros = NOW + seconds * SECOND;
+                refreshes.add(threads.submit(() -> checkRefresh(tables, views, nowMicros, positions)));
+                await().until(() -> callCount.get() == 1);
+            }
+            await().until(() ->
+                    views.listViews().getFirst().getWaitingRefreshes().countRefreshes() == offsetSeconds.size());
+        } finally {
+            release.complete(true);
+        }
+        return refreshes;
     }
 
     @Test

@@ -108,19 +108,28 @@ class SummaryTest {
     void viewReadsThePartialHourFromASummaryOfMinutes() throws SQLException {
         cluster.execute(
                 "CREATE MATERIALIZED VIEW hours AS SELECT date_trunc('hour', t, 'UTC') AS hour, kind, count(*), sum(quantity), sum(amount) AS amount FROM events GROUP BY 1, 2",
-                "CREATE MATERIALIZED VIEW minutes AS SELECT date_trunc('minute', t, 'UTC') AS minute, kind, count(*), sum(quantity) FROM events WHERE t >= '2024-03-12 08:00+00' GROUP BY 1, 2");
+                "CREATE MATERIALIZED VIEW minutes AS SELECT date_trunc('minute', t, 'UTC') AS minute, kind, count(*), sum(quantity) FROM events WHERE t >= '2024-03-13 05:00+00' GROUP BY 1, 2");
         try {
-            await().atMost(TIMEOUT).pollInSameThread().until(() -> checker.runRefresh("SELECT 1 FROM sonmar.summaries WHERE NOT backfilling AND cardinality(view_names) > 0").rows().size() == 2);
-            cluster.execute(writeInsert(114_000, 114_100));
-            String query = "SELECT date_trunc('hour', t, 'UTC'), count(*), sum(quantity) FROM events WHERE t >= '2024-03-10 00:00+00' AND t < '2024-03-12 10:55:10+00' AND %s GROUP BY 1";
+            await().atMost(TIMEOUT)
+                    .pollInSameThread()
+                    .until(() -> checker.runRefresh(
+                                            "SELECT 1 FROM sonmar.summaries WHERE NOT backfilling AND cardinality(view_names) > 0")
+                                    .rows()
+                                    .size()
+                            == 2);
+            cluster.execute(writeInsert(148_500, 148_600));
+            String query =
+                    "SELECT date_trunc('hour', t, 'UTC'), count(*), sum(quantity) FROM events WHERE t >= '2024-03-10 00:00+00' AND t < '2024-03-13 05:55:10+00' AND %s GROUP BY 1";
 
             // The partial hour has 1,655 archived rows.
             await().atMost(TIMEOUT).pollInSameThread().untilAsserted(() -> {
                 String panel = addNewLiteral(query);
                 List<String> plans = List.of(checker.explainRefresh(panel), checker.explainRefresh(panel));
                 checker.checkRefresh(panel);
-                assertThat(plans).anyMatch(plan -> plan.contains(CacheOutcome.FROM_SUMMARY.toCacheUse().explanation())
-                        && RefreshChecker.sumMatches("(\\d+) rows read", plan) < 1000);
+                assertThat(plans)
+                        .anyMatch(plan -> plan.contains(
+                                        CacheOutcome.FROM_SUMMARY.toCacheUse().explanation())
+                                && RefreshChecker.sumMatches("(\\d+) rows read", plan) < 1000);
             });
         } finally {
             cluster.execute("DROP MATERIALIZED VIEW hours", "DROP MATERIALIZED VIEW minutes");
