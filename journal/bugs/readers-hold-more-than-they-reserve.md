@@ -9,7 +9,8 @@
 - **Fix:** Every text or binary reader reserves six times its longest row as that arrives, and its fixed buffers in an account of their own, where further loads wait. In the pool of writes, idle loads would have blocked all others.
   The header search splits lazily, an array's text has the limit of a row, and a request's headers take at most 32 KiB. The names of statements and portals count, and so does an Arrow schema.
   An array's elements are counted and reserved before it is parsed, and a row with more than fit in 8 MiB is refused then. A Kafka task reserves once, before it decodes, so it assumes the most elements that its records can have.
+  For a plain `numeric` or `jsonb` column it also scans the records for exponents, since 64 tasks with values such as `1e131000` ended a gateway too.
 - **What the first fix broke:** A second tester showed that idle `COPY` statements on a wide table then blocked every load, and that the write which had left the pool could wait for readers that waited for it.
   That write now never waits for the account, and narrow readers may exceed it. Reserving full dictionaries for all string columns made 16 loads of repeated values wait for each other, so their actual size is reserved.
 - **Cost:** Loads of long rows or of many distinct strings, and Kafka tasks of a table with an array column, wait for each other sooner. The JDK's server closes a connection whose headers are too long, without a status.
-- **Test:** `UploadHeapTest.servesConcurrentUploadsOfLongLines` and `limitsTheSizeOfHeaders`, `SessionHeapTest`, `CsvReaderTest`, `KafkaMemoryTest.longArraysOfManyTasksLoad`.
+- **Test:** `UploadHeapTest.servesConcurrentUploadsOfLongLines` and `limitsTheSizeOfHeaders`, `SessionHeapTest`, `CsvReaderTest`, `ExponentSizesTest`, `KafkaMemoryTest.longArraysOfManyTasksLoad`.

@@ -131,7 +131,8 @@ final class RecordCopier implements AutoCloseable {
         LongSummaryStatistics sizes =
                 records.stream().mapToLong(BoundedConsumer::getSizeInBytes).summaryStatistics();
         long byteCount = ROW_COPY_COUNT * (sizes.getSum() + sizes.getCount() * layout.getFixedRowBytes())
-                + ArraySizes.estimateForDocuments(layout.table(), sizes.getSum(), sizes.getMax());
+                + ArraySizes.estimateForDocuments(layout.table(), sizes.getSum(), sizes.getMax())
+                + ROW_COPY_COUNT * ExponentSizes.estimateBytes(layout.table(), records);
         LogWriteService.MemoryReservation memory = services.writer().reserveMemory(byteCount, this::waitForCommit);
         try {
             startCommit(records, layout, memory);
