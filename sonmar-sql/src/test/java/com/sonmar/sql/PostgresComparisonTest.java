@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +75,19 @@ class PostgresComparisonTest {
     @MethodSource("readQueries")
     void queryMatchesPostgres(String sql) {
         compareQuery(sql);
+    }
+
+    /** The DISTINCT of PostgreSQL 15 ignores a constant key, so it gets the groups from a subquery. */
+    @Test
+    void distinctIsSortedByAConstantKey() {
+        String groups = "upper('x') AS k, channel FROM events GROUP BY ROLLUP (1, 2)";
+        QueryResult expected =
+                QueryResult.run(connection, "SELECT DISTINCT * FROM (SELECT " + groups + " OFFSET 0) g ORDER BY 1, 2");
+
+        assertThat(database.runStatement("SELECT DISTINCT " + groups + " ORDER BY upper('x'), 2")
+                        .rows())
+                .isNotEmpty()
+                .isEqualTo(expected.rows());
     }
 
     @ParameterizedTest

@@ -63,6 +63,7 @@ SELECT channel, channel, coalesce(channel, NULL), count(*) FROM events GROUP BY 
 SELECT 'all' AS region, coalesce(channel, 'all'), count(*) FROM events GROUP BY ROLLUP (1, channel)
 SELECT 1 AS level, count(*) + 1, grouping(1), 1 FROM events GROUP BY ROLLUP (level) HAVING 1 IS NOT NULL
 SELECT count(*) + (1 + 1), grouping(1 + 1) FROM events GROUP BY ROLLUP (1 + 1)
+SELECT date '2024-01-01', channel, max(date '2024-02-01') - date '2024-01-01' FROM events GROUP BY ROLLUP (1, 2) HAVING max(date '2024-02-01') >= date '2024-01-01'
 SELECT grouping(channel) FROM events GROUP BY channel
 SELECT grouping(amount) FROM events GROUP BY channel
 SELECT name FROM stores GROUP BY ROLLUP (store_id)

@@ -24,7 +24,7 @@ public final class AmbiguityCheck {
 
     /** Go's -1h30m is -90 minutes, and PostgreSQL's is -30. Python's "-1 day, 23:00:00" has only PostgreSQL's meaning. */
     private static final Pattern SINGLE_LEADING_SIGN =
-            Pattern.compile("(?i)\\s*+-\\s*+[\\d.:]++(?:-\\d++)?+(?!\\s*+days?,)[^-+1-9]*+[1-9][^-+]*+");
+            Pattern.compile("(?i)[@\\s]*+-\\s*+[\\d.:]++(?:-\\d++)?+(?!\\s*+days?,)[^-+1-9]*+[1-9][^-+]*+");
 
     private static final Set<TypeKind> CHECKED_KINDS =
             EnumSet.of(TypeKind.DATE, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ, TypeKind.INTERVAL);

@@ -15,6 +15,7 @@ class AmbiguityCheckTest {
             -1 02:03:04           | true
             -1-2 3 4:05:06        | true
             -1 day 2 hours        | true
+            @ -1 hour 30 mins     | true
             -1h0m0s               | false
             -1.5s                 | false
             -02:03:04.5           | false

@@ -1,6 +1,7 @@
 package com.sonmar.sql.binder;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
@@ -69,12 +70,13 @@ final class SelectBinder {
         rows.filter(binder.withClause(Clause.WHERE).bindCondition("WHERE", select.where()));
         Relation sourceRows = rows.getRelation();
         Expression having = binder.withClause(Clause.HAVING).bindCondition("HAVING", select.having());
+        List<Expression> originalOutputs = List.copyOf(list.expressions());
         Grouping.Sets groupingSets = bindGroupingSets();
         List<Expression> sortKeys = orderBy.stream()
-                .map(item -> bindSortKey("ORDER BY", item.expression()))
+                .map(item -> bindSortKey("ORDER BY", item.expression(), originalOutputs))
                 .toList();
         List<Expression> distinctKeys = select.distinctOn().stream()
-                .map(key -> bindSortKey("DISTINCT ON", key))
+                .map(key -> bindSortKey("DISTINCT ON", key, originalOutputs))
                 .toList();
         checkDistinctKeys(distinctKeys, sortKeys);
         if (select.distinct()) {
@@ -191,7 +193,17 @@ final class SelectBinder {
 
     /** A constant key is NULL in subtotal rows, and an equal constant elsewhere in the query is not. */
     private Expression separateConstant(Expression key) {
-        return FunctionBinder.isConstant(key) && !Expressions.containsVolatile(key) && !Environment.dependsOnCut(key)
+        // A typed literal is a constant, although its cast may read the current time.
+        Expression computed = Expressions.rewrite(
+                key,
+                node -> node instanceof Expression.Cast cast
+                                && (cast.operand() instanceof Expression.Parameter
+                                        || cast.operand() instanceof Expression.Constant)
+                        ? new Expression.Constant(Value.ofNull(node.type()))
+                        : node);
+        return FunctionBinder.isConstant(key)
+                        && !Expressions.containsVolatile(key)
+                        && !Environment.dependsOnCut(computed)
                 ? wrapKey(key)
                 : key;
     }
@@ -222,9 +234,12 @@ final class SelectBinder {
     }
 
     /** In ORDER BY, a label hides an input column of the same name, unless COLLATE follows. */
-    private Expression bindSortKey(String construct, ExpressionNode node) {
-        return bindKey(
-                Clause.ORDER_BY, node, isCollatedColumn(node) ? SelectList.NOT_FOUND : list.findIndex(construct, node));
+    /** @param originalOutputs the outputs before the keys of grouping sets got other forms */
+    private Expression bindSortKey(String construct, ExpressionNode node, List<Expression> originalOutputs) {
+        int outputIndex = isCollatedColumn(node) ? SelectList.NOT_FOUND : list.findIndex(construct, node);
+        Expression key = bindKey(Clause.ORDER_BY, node, outputIndex);
+        int equalIndex = outputIndex == SelectList.NOT_FOUND ? originalOutputs.indexOf(key) : -1;
+        return equalIndex < 0 ? key : list.expressions().get(equalIndex);
     }
 
     /** With COLLATE a name is an expression, which also reads the columns of the enclosing queries. */
