@@ -54,8 +54,9 @@ class LongTailSummaryTest {
         try (RefreshChecker checker = new RefreshChecker(cluster, "UTC")) {
             createTrimmedTail(checker);
 
-            checkNoScan(checker.explainRefresh(
-                    "SELECT store, count(*) FROM events WHERE t >= now() - interval '2 hours' GROUP BY 1"));
+            String panel = "SELECT store, count(*) FROM events WHERE t >= now() - interval '2 hours' GROUP BY 1";
+            List.of(checker.explainRefresh(panel), checker.explainRefresh(panel))
+                    .forEach(LongTailSummaryTest::checkNoScan);
         }
     }
 
@@ -94,7 +95,8 @@ class LongTailSummaryTest {
     }
 
     private static void checkNoScan(String plan) {
-        if (plan.contains("Cache: not used")) {
+        if (plan.contains("Cache: not used")
+                || RefreshChecker.sumMatches("Tail: (\\d+) rows read", plan) >= 10L * BATCH_ROW_COUNT) {
             throw new TailScanException(plan);
         }
     }
