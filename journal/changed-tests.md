@@ -239,4 +239,15 @@ Of the tests that were less strict at release 0.4.0:
 | The deleted expected failures of retries and of unchecked Debezium sources | `SeveralTransactionRetryTest` and `DebeziumFidelityTest` have such cases again, judged by their names. |
 | `LateAcknowledgementTest`, `DataShardScenarioTest`, `RestoreProofTest`, `KafkaFencingTest`, `FeedCrashTest`, and the raised timeouts of `ViewHeapTest`, `LogReplyHeapTest` and `PartialFaultTest` | Not restored. |
 
-No second model has reviewed that model's own changes: the repairs above, and the valid order inserts of `bench chaos`, of which a seventh had always failed with `42703`.
+Two further models read the later changes, and ran none of the tests:
+
+| Change | Verdict |
+| --- | --- |
+| The repairs above | Stricter. |
+| `bench chaos` imports files | Stricter. Its imports are exempt from the rule that half of the operations succeed, and a check of their table that times out during the faults is dropped. |
+| `bench chaos` sends only valid inserts of orders; a seventh had always failed with `42703` | As strict. A seed's operations on orders differ. |
+| The simulation hides the JVM's uptime | As strict in its checks. No simulated worker counts as recently started by its uptime any more. |
+| The simulation of erasures, `MERGE`, summaries and policies | Stricter; the first workload is unchanged. |
+| `SharedViewTest.stepAfterACanceledOneFollowsTheRunningStepBeforeIt` steps by 7, 8 and 9 s, since steps of over 10 s now run one at a time | As strict, with the same interleaving. |
+
+No second model has reviewed `LongTailSummaryTest`, whose two expected failures now also count a summary's read of half the tail as a scan.

@@ -11,4 +11,6 @@
   - A binary parameter, which the client encodes anew for the changed type.
   - A type that changed between the first attempt's Parse and its commit (`retryInfersTheParameterTypeThatChangedBeforeItsFirstCommit`, expected to fail). The outcome would need the catalog version of each write, which changes its format.
   - An `INSERT` that failed inside a savepoint, succeeds after its column was widened, and is not rolled back. That retry has a row which the first attempt lacks, so it is another transaction, and success would lose the row.
+- **Caused by the fix:** Another tester, also a model, reused a key for `16777217` after `16777216` and a widening from `real`. That write is now taken for a duplicate, as it would be without the widening
+  (`refusesAReusedKeyWhoseParameterDiffersOnlyInTheWiderType`, expected to fail). We kept the fix, since that takes a client's misuse of a key, and the old bug hit correct clients.
 - **Test:** `IdempotencyKeyTest.retryAfterAlterTableInfersTheParameterTypesOfItsFirstAttempt`.

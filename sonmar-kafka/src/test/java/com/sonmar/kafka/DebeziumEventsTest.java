@@ -149,6 +149,20 @@ class DebeziumEventsTest {
         assertThat(applyChanges(batch)).hasSize(1);
     }
 
+    @Test
+    void anIsoTimeIsNoTimeWithAZone() {
+        String event = """
+                {"schema": {"fields": [{"field": "after", "fields": [{"field": "clock", "type": "string", "name": "io.debezium.time.IsoTime"}]}]},
+                 "payload": {"op": "c", "after": {"id": 1, "clock": "10:00:00Z"}}}""";
+
+        DecodedBatch batch = decodeRecords(
+                defineTable(ImmutableMap.of("id", DataType.BIGINT, "clock", DataType.TIME)),
+                List.of(createRecord(null, event)));
+
+        assertThat(getReasons(batch)).isEmpty();
+        assertThat(applyChanges(batch)).hasSize(1);
+    }
+
     @ParameterizedTest
     @CsvSource({"MicroTime, 66600000001, 18:30:00.000001", "Time, 1500, 00:00:01.5", "MicroTime, 86400000000, 24:00:00"
     })

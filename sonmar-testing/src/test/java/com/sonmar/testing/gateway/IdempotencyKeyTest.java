@@ -361,6 +361,20 @@ class IdempotencyKeyTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "The digest covers a parameter in the type of the first attempt",
+            withExceptions = AssertionError.class)
+    void refusesAReusedKeyWhoseParameterDiffersOnlyInTheWiderType() throws SQLException {
+        client.execute("CREATE TABLE widened_values (b real)");
+        executeUntyped("wider", "INSERT INTO widened_values VALUES (?)", "16777216");
+        client.execute("RESET sonmar.idempotency_key");
+        client.execute("ALTER TABLE widened_values ALTER b TYPE double precision");
+
+        assertThatThrownBy(() -> executeUntyped("wider", "INSERT INTO widened_values VALUES (?)", "16777217"))
+                .isInstanceOf(SQLException.class);
+    }
+
+    @Test
     @ExpectedToFail("The outcome has the catalog version of the commit, and not that of the write")
     void retryInfersTheParameterTypeThatChangedBeforeItsFirstCommit() throws SQLException {
         client.execute("CREATE TABLE overtaken (b real)");

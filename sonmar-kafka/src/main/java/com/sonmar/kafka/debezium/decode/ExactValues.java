@@ -19,6 +19,9 @@ final class ExactValues {
     /** The row reader refuses a number with more digits. */
     private static final int MAX_DECIMAL_LENGTH = 150_000;
 
+    /** This encoding of a time without a zone ends in Z too. */
+    private static final String ISO_TIME_SCHEMA = "io.debezium.time.IsoTime";
+
     private ExactValues() {}
 
     /** {@code value} is in the encoding of JSON Lines. {@code schema} is a missing node if the event has none. */
@@ -48,7 +51,9 @@ final class ExactValues {
                         || MIDNIGHT.matcher(value.asText()).matches();
             // Debezium converts a timetz to UTC, and so loses both its offset and its local time.
             case TIME ->
-                !TIMESTAMP.matcher(value.asText()).matches() && !value.asText().endsWith("Z");
+                !TIMESTAMP.matcher(value.asText()).matches()
+                        && (!value.asText().endsWith("Z")
+                                || schema.path("name").asText().equals(ISO_TIME_SCHEMA));
             case VARCHAR -> type.precision() == 0 || value.asText().codePoints().count() <= type.precision();
             default -> true;
         };
