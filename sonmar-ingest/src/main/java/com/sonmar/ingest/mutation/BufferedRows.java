@@ -125,11 +125,10 @@ public final class BufferedRows {
         return conditionalWrites;
     }
 
-    Stream<RowLoad> streamRowLoads() {
+    Stream<ConditionalWrite> streamConditionalWrites() {
         return writes.values().stream()
-                .map(write -> write instanceof ConditionalWrite conditional ? conditional.statement() : null)
-                .filter(RowLoad.class::isInstance)
-                .map(RowLoad.class::cast);
+                .filter(ConditionalWrite.class::isInstance)
+                .map(ConditionalWrite.class::cast);
     }
 
     /** Makes the rows of all added writes visible to the following methods, with the columns of {@code layout}. */

@@ -5,6 +5,9 @@ import com.google.common.hash.Hashing;
 import com.sonmar.common.schema.DeletedKeys;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.DataType;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Map;
@@ -14,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The version of each value in a row that partial updates have changed, by which a late whole row replaces only the older values.
- * {@link DeletedKeys} stores them with a hash of the row, so any write that does not maintain them makes them void.
+ * {@link DeletedKeys} stores them with a hash of the row, so a row of a later version makes them void. See also {@link ConditionalWrite#resetKeys}.
  */
 final class ColumnVersions {
     private final TableDefinition table;
@@ -95,9 +98,20 @@ final class ColumnVersions {
         Hasher hasher = Hashing.murmur3_128().newHasher();
         for (int column = 0; column < table.columns().size(); column++) {
             if (values.apply(column) instanceof Object value) {
-                RowReference.hashValue(hasher.putInt(table.columns().get(column).id()), value);
+                RowReference.hashValue(
+                        hasher.putInt(table.columns().get(column).id()),
+                        normalizeValue(table.getColumnType(column), value));
             }
         }
         return hasher.hash().asLong();
+    }
+
+    /** Returns a decimal as the unscaled {@code Long} of a narrow column if it fits, so that widening its column changes no hash. */
+    private static Object normalizeValue(DataType type, Object value) {
+        if (value instanceof BigDecimal decimal && type.precision() > 0) {
+            BigInteger unscaled = decimal.movePointRight(type.scale()).toBigInteger();
+            return unscaled.bitLength() < Long.SIZE ? Long.valueOf(unscaled.longValue()) : unscaled;
+        }
+        return value;
     }
 }

@@ -13,14 +13,21 @@ import com.sonmar.ingest.append.WriteMemoryPool;
 import com.sonmar.ingest.format.InputRows;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** An evaluated {@link KeyedStatement}. It keeps its cut, at which every later evaluation reads all but the target's rows. */
-public record ConditionalWrite(KeyedStatement statement, CutEvaluator cut, ReadVersion readVersion, List<Part> parts)
+/**
+ * An evaluated {@link KeyedStatement}. It keeps its cut, at which every later evaluation reads all but the target's rows.
+ *
+ * @param resetKeys the keys that it changes at the version of their stored {@link ColumnVersions}, which the commit must clear
+ */
+public record ConditionalWrite(
+        KeyedStatement statement, CutEvaluator cut, ReadVersion readVersion, List<Part> parts, Set<RowKey> resetKeys)
         implements BufferedWrite {
     /** The memory of a statement's plan, for accounting. */
     private static final long ESTIMATED_BYTES = 1024;
@@ -37,18 +44,24 @@ public record ConditionalWrite(KeyedStatement statement, CutEvaluator cut, ReadV
             builder.add(validator.validate(rows.withFirstColumns(table.columns().size())));
             cut.addReturnedRows(rows.rows());
         };
+        Set<RowKey> resetKeys = new HashSet<>();
         if (!table.isVersioned() || statement.comparesVersions()) {
             statement.evaluateAll(cut, buffered, output);
         } else {
-            evaluateVersionedChanges(statement, cut, buffered, memory).forEach(output);
+            evaluateVersionedChanges(statement, cut, buffered, resetKeys, memory)
+                    .forEach(output);
         }
         List<Part> parts = builder.finish();
         memory.reserve(ESTIMATED_BYTES);
-        return new ConditionalWrite(statement, cut, ReadVersion.of(cut.getPinnedCut(), table), parts);
+        return new ConditionalWrite(statement, cut, ReadVersion.of(cut.getPinnedCut(), table), parts, resetKeys);
     }
 
     private static List<InputRows> evaluateVersionedChanges(
-            KeyedStatement statement, CutEvaluator cut, BufferedRows buffered, WriteMemoryPool.Reservation memory) {
+            KeyedStatement statement,
+            CutEvaluator cut,
+            BufferedRows buffered,
+            Set<RowKey> resetKeys,
+            WriteMemoryPool.Reservation memory) {
         TableDefinition table = cut.getTable();
         List<InputRows> changes = new ArrayList<>();
         statement.evaluateAll(cut, buffered, rows -> {
@@ -59,7 +72,21 @@ public record ConditionalWrite(KeyedStatement statement, CutEvaluator cut, ReadV
             List<RowKey> keys = IntStream.range(0, rows.rows().rowCount())
                     .mapToObj(row -> RowKey.of(table, rows.rows(), row))
                     .toList();
-            return KeyVersions.omitStaleChanges(table, rows, KeyVersions.readVersions(cut, buffered, keys)::get);
+            Map<RowKey, Long> versions = KeyVersions.readVersions(cut, buffered, keys);
+            InputRows applied = KeyVersions.omitStaleChanges(table, rows, versions::get);
+            List<RowKey> equalVersionKeys = new ArrayList<>();
+            KeyChange.forEachChange(table, applied, (key, change) -> {
+                if (versions.get(key) instanceof Long version
+                        && version.equals(KeyVersions.findVersion(table, change.toReference()))) {
+                    equalVersionKeys.add(key);
+                }
+            });
+            KeyVersions.readDeletedKeys(cut, equalVersionKeys).forEach((key, entry) -> {
+                if (entry.hasColumnVersionsAt(versions.get(key)) && resetKeys.add(key)) {
+                    memory.reserve(RowKey.ESTIMATED_BYTES + key.getStringBytes());
+                }
+            });
+            return applied;
         });
         return changes;
     }
@@ -98,7 +125,15 @@ public record ConditionalWrite(KeyedStatement statement, CutEvaluator cut, ReadV
                 returned.replaceRows(applied.rows());
             }
         }));
-        changes.forEach(rows -> KeyChange.forEachChange(getTable(), rows, consumer));
+        keys.forEach(resetKeys::remove);
+        changes.forEach(rows -> KeyChange.forEachChange(getTable(), rows, (key, change) -> {
+            if (!(statement instanceof RowLoad)
+                    && input.findEntry(key) instanceof DeletedKeyEntry entry
+                    && entry.hasColumnVersionsAt(KeyVersions.findVersion(getTable(), change.toReference()))) {
+                resetKeys.add(key);
+            }
+            consumer.accept(key, change);
+        }));
     }
 
     /** A write that has overtaken a version computed from the time is no later change: the statement follows it, at a later time. */

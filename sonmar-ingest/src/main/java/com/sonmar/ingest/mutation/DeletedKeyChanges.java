@@ -82,8 +82,14 @@ public final class DeletedKeyChanges implements TableChanges {
     private List<Part> buildParts(List<Part> versionedParts) {
         TableDefinition table =
                 DeletedKeys.defineTable(versionedParts.getFirst().table());
-        Map<RowKey, ByteString> columnVersions = new HashMap<>();
-        rows.streamRowLoads().forEach(load -> columnVersions.putAll(load.getColumnVersions()));
+        // A null value clears the stored column versions.
+        Map<RowKey, @Nullable ByteString> columnVersions = new HashMap<>();
+        rows.streamConditionalWrites().forEach(write -> {
+            if (write.statement() instanceof RowLoad load) {
+                columnVersions.putAll(load.getColumnVersions());
+            }
+            write.resetKeys().forEach(key -> columnVersions.put(key, null));
+        });
         Map<RowKey, DeletedKeyEntry> entriesByKey = new LinkedHashMap<>();
         for (Part part : versionedParts) {
             RowChanges changes = part.getChanges();

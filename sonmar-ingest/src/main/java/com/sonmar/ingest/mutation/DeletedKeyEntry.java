@@ -7,6 +7,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A key's row in {@link DeletedKeys}.
  *
- * @param columnVersions encoded {@link ColumnVersions}; null if a delete has written the entry
+ * @param columnVersions encoded {@link ColumnVersions}; null if a delete or a whole row has written the entry
  */
-record DeletedKeyEntry(long version, @Nullable ByteString columnVersions) {}
+record DeletedKeyEntry(long version, @Nullable ByteString columnVersions) {
+    boolean hasColumnVersionsAt(@Nullable Long rowVersion) {
+        return columnVersions != null && rowVersion != null && rowVersion == version;
+    }
+}

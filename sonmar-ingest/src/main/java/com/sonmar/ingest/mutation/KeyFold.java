@@ -13,7 +13,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the rows that a {@link RowLoad} has for one key, in the order of their versions, to that key's row. */
@@ -27,6 +26,9 @@ final class KeyFold {
     private @Nullable NetChange current;
     private boolean hasChanged;
     private @Nullable Long currentVersion;
+
+    /** The index in the updates of {@code current} at which {@code skippedUpdates} belong: after the merged rows. */
+    private int skippedUpdateIndex;
 
     /** Null if all values of {@code current} have {@code currentVersion}. */
     private @Nullable ColumnVersions columnVersions;
@@ -129,6 +131,7 @@ final class KeyFold {
     private void discardEarlierChanges() {
         skippedUpdates.clear();
         lateDeletes.clear();
+        skippedUpdateIndex = requireNonNull(current).updates().size();
     }
 
     /** Returns whether the key ends with a row that {@code skippedUpdates}, before the applied updates, would not have changed. */
@@ -136,10 +139,8 @@ final class KeyFold {
         if (!(current instanceof NetChange result) || result.base().isDelete()) {
             return false;
         }
-        NetChange complete = new NetChange(
-                result.base(),
-                Stream.concat(skippedUpdates.stream(), result.updates().stream())
-                        .toList());
+        NetChange complete = new NetChange(result.base(), new ArrayList<>(result.updates()));
+        complete.updates().addAll(skippedUpdateIndex, skippedUpdates);
         int versionColumn = KeyVersions.getColumn(table);
         return IntStream.range(0, table.columns().size())
                 .allMatch(column -> column == versionColumn

@@ -50,8 +50,8 @@ public final class RowLoad implements KeyedStatement {
     /** The encoded {@link ColumnVersions} that the latest evaluation gives keys. */
     private final Map<RowKey, ByteString> columnVersionsByKey = new HashMap<>();
 
-    /** The transaction's loads of the table before this one, from {@link #evaluateAll} on. */
-    private Supplier<Stream<RowLoad>> earlierLoads = Stream::empty;
+    /** The transaction's writes to the table before this one, from {@link #evaluateAll} on. */
+    private Supplier<Stream<ConditionalWrite>> earlierWrites = Stream::empty;
 
     private int givenRowCount;
 
@@ -120,7 +120,7 @@ public final class RowLoad implements KeyedStatement {
             RowValidator validator = new RowValidator(table);
             cut.runPlan(source, batch -> addRows(validator.validate(new InputRows(batch, null))));
         }
-        earlierLoads = () -> buffered.streamRowLoads().takeWhile(load -> load != this);
+        earlierWrites = () -> buffered.streamConditionalWrites().takeWhile(write -> write.statement() != this);
         List<GivenRow> refusedUpdates = new ArrayList<>();
         for (List<RowKey> keys : Iterables.partition(rowsByKey.keySet(), StoredRowReader.MAX_KEYS_PER_READ)) {
             Map<RowKey, Long> versions = table.isVersioned() ? KeyVersions.readVersions(cut, buffered, keys) : Map.of();
@@ -218,13 +218,18 @@ public final class RowLoad implements KeyedStatement {
                 || requireNonNull(rowsByKey.get(key)).stream().anyMatch(given -> getVersion(given) <= currentVersion);
     }
 
-    /** Returns the column versions that {@code key} has after the earlier loads. Only a transaction with one load has partial updates. */
+    /** Returns the column versions that {@code key} has after the earlier writes. Only a transaction with one load has partial updates. */
     private @Nullable ByteString findColumnVersions(RowKey key, @Nullable DeletedKeyEntry entry) {
-        return entry == null || entry.columnVersions() == null
+        return entry == null
+                        || entry.columnVersions() == null
+                        || earlierWrites
+                                .get()
+                                .anyMatch(write -> write.resetKeys().contains(key))
                 ? null
-                : earlierLoads
+                : earlierWrites
                         .get()
-                        .map(load -> load.columnVersionsByKey.get(key))
+                        .map(write ->
+                                write.statement() instanceof RowLoad load ? load.columnVersionsByKey.get(key) : null)
                         .filter(Objects::nonNull)
                         .reduce(entry.columnVersions(), (_, later) -> later);
     }

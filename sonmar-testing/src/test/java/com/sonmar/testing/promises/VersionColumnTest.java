@@ -4,15 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.DeletedKeys;
 import com.sonmar.testing.SqlClient;
 import java.io.StringReader;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,8 +17,6 @@ import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,17 +25,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** The table option {@code version_column}, and {@code "_op": "update"}. */
-class VersionColumnTest extends TwoSessionFixture {
-    private static final String JSON = "application/x-ndjson";
-
-    @BeforeEach
-    void createOrders() throws SQLException {
-        first.execute("""
-                DROP TABLE IF EXISTS t, plain;
-                CREATE TABLE t (id int PRIMARY KEY, v bigint, a text, b text) WITH (version_column = 'v', buckets = 4);
-                CREATE TABLE plain (id int PRIMARY KEY, a text, b text NOT NULL)""");
-    }
-
+class VersionColumnTest extends VersionedTableFixture {
     @Test
     void highestVersionWinsOnEveryPath() throws Exception {
         assertThat(first.execute("INSERT INTO t VALUES (1, 2, 'new', 'x'), (1, 1, 'old', 'x'), (2, 5, 'first', 'x')"))
@@ -560,25 +543,5 @@ class VersionColumnTest extends TwoSessionFixture {
         first.execute("DROP TABLE t");
         assertThat(database.node.metadata().getCatalogStore().readLatest().getTables())
                 .noneMatch(table -> DeletedKeys.isTableId(table.definition().id()));
-    }
-
-    /** Returns the status and the body of the reply. */
-    private static String postEvents(String table, String contentType, String body) {
-        return postEvents(table, contentType, body, null);
-    }
-
-    private static String postEvents(String table, String contentType, String body, @Nullable String idempotencyKey) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(
-                        URI.create("http://" + database.httpAddress + "/v1/tables/" + table + "/events"))
-                .header("Content-Type", contentType)
-                .POST(HttpRequest.BodyPublishers.ofString(body));
-        if (idempotencyKey != null) {
-            request.header("Idempotency-Key", idempotencyKey);
-        }
-        try (HttpClient client = HttpClient.newHttpClient()) {
-            HttpResponse<String> response =
-                    Futures.getResult(client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()));
-            return response.statusCode() + " " + response.body().strip();
-        }
     }
 }
