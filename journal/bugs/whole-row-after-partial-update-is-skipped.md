@@ -29,3 +29,5 @@ An independent tester, which is a model, found them before the release.
 - **Cost:** One more lookup for the keys whose version an `UPDATE`, `DELETE`, `MERGE` or `ON CONFLICT` keeps. Medians of alternating `UPDATE`s that raise the version (no lookup) and keep it, on 32 cores at a load average of 180:
   7.7 and 8.8 ms for one row, 22 and 28 ms for 1,000, and 489 and 901 ms for 100,000 (five runs).
 - **Rerun:** The random histories had no wrong key among 2,000, and the tester's concurrent ones none among 400. Neither has SQL updates.
+- **Speed:** The tester also saw late single-row `INSERT`s of one transaction take quadratic time, since each searched the earlier writes. Only a key that the transaction has written, or a replay, now does.
+  In one run of 12,000, the four quarters took 9.4, 8.7, 9.6 and 10.0 s, and 8.6, 5.6, 5.9 and 6.2 s for keys without column versions. No test times this.

@@ -147,7 +147,12 @@ public final class RowLoad implements KeyedStatement {
                                     new VersionedInput(
                                             key -> buffered.hasKey(key) ? buffered.findRow(key) : rows.get(key),
                                             versions),
-                                    entries::get,
+                                    // The search of the earlier writes takes time in their number.
+                                    key -> buffered.hasKey(key)
+                                            ? findColumnVersions(key, entries.get(key))
+                                            : entries.get(key) instanceof DeletedKeyEntry entry
+                                                    ? entry.columnVersions()
+                                                    : null,
                                     output,
                                     refusedUpdates));
         }
@@ -161,7 +166,7 @@ public final class RowLoad implements KeyedStatement {
         foldKeys(
                 keys,
                 source == null ? input : new VersionedInput(input, readVersionsToMerge(keys, input)),
-                input::findEntry,
+                key -> findColumnVersions(key, input.findEntry(key)),
                 output,
                 refusedUpdates);
         checkNoneRefused(refusedUpdates);
@@ -238,7 +243,7 @@ public final class RowLoad implements KeyedStatement {
     private void foldKeys(
             List<RowKey> keys,
             InputLookup input,
-            Function<RowKey, @Nullable DeletedKeyEntry> entries,
+            Function<RowKey, @Nullable ByteString> columnVersions,
             Consumer<InputRows> output,
             List<GivenRow> refusedUpdates) {
         SizePartitioner<NetChange> changes = new SizePartitioner<>(
@@ -246,7 +251,7 @@ public final class RowLoad implements KeyedStatement {
                 NetChange::getSizeInBytes,
                 batch -> output.accept(gatherChanges(batch)));
         for (RowKey key : keys) {
-            if (foldRows(key, input, entries.apply(key), refusedUpdates) instanceof NetChange change) {
+            if (foldRows(key, input, columnVersions.apply(key), refusedUpdates) instanceof NetChange change) {
                 checkRowSize(change);
                 changes.addElement(change);
             }
@@ -256,12 +261,12 @@ public final class RowLoad implements KeyedStatement {
 
     /** Applies the key's rows in the order of their versions, and then of the input. Returns null if no row has an effect. */
     private @Nullable NetChange foldRows(
-            RowKey key, InputLookup input, @Nullable DeletedKeyEntry entry, List<GivenRow> refusedUpdates) {
+            RowKey key, InputLookup input, @Nullable ByteString columnVersions, List<GivenRow> refusedUpdates) {
         List<GivenRow> rows = requireNonNull(rowsByKey.get(key));
         if (versionColumn >= 0 && rows.size() > 1) {
             rows.sort(Comparator.comparingLong(this::getVersion));
         }
-        KeyFold fold = new KeyFold(table, input.apply(key), input.findVersion(key), findColumnVersions(key, entry));
+        KeyFold fold = new KeyFold(table, input.apply(key), input.findVersion(key), columnVersions);
         rows.forEach(given -> fold.addRow(given, versionColumn < 0 ? null : getVersion(given)));
         NetChange change = fold.finishChange(refusedUpdates);
         if (!(fold.encodeColumnVersions() instanceof ByteString encoded)) {
