@@ -12,5 +12,9 @@
   For a plain `numeric` or `jsonb` column it also scans the records for exponents, since 64 tasks with values such as `1e131000` ended a gateway too.
 - **What the first fix broke:** A second tester showed that idle `COPY` statements on a wide table then blocked every load, and that the write which had left the pool could wait for readers that waited for it.
   That write now never waits for the account, and narrow readers may exceed it. Reserving full dictionaries for all string columns made 16 loads of repeated values wait for each other, so their actual size is reserved.
+- **Idle `COPY` statements:** 380 of them on 300 text columns still blocked loads of wide tables, which release 0.4.0 served. They had reserved builders that a reader creates only after its first buffer is full.
+  A `COPY` now reserves its reader once 4 KiB of input have arrived. A lower estimate would be wrong for a load that has builders: by the code, an empty dictionary's table alone takes 448 bytes.
+- **Open:** Uploads that stall, and `COPY` statements that stall after 4 KiB, still fill the account, and a wide upload then waits up to 2 minutes without a 503.
+  Refusing it at once would also refuse bursts of uploads that now wait briefly and succeed. A short timeout for uploads alone was not built. `SessionHeapTest.answersAWideUploadBehindStalledCopies` is expected to fail.
 - **Cost:** Loads of long rows or of many distinct strings, and Kafka tasks of a table with an array column, wait for each other sooner. The JDK's server closes a connection whose headers are too long, without a status.
 - **Test:** `UploadHeapTest.servesConcurrentUploadsOfLongLines` and `limitsTheSizeOfHeaders`, `SessionHeapTest`, `CsvReaderTest`, `ExponentSizesTest`, `KafkaMemoryTest.longArraysOfManyTasksLoad`.

@@ -13,14 +13,19 @@ import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.format.InputFormat;
 import com.sonmar.ingest.format.InputRows;
 import com.sonmar.ingest.format.RowReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.util.function.Consumer;
 
 /** Reads the validated rows of one load, once it is admitted, and reserves the memory that its format's reader holds. */
 public final class LoadReader {
     /** Input that yields no rows, such as empty lines, must not count towards the request's size without a bound. */
     private static final long MAX_BATCH_BYTES = 4 << 20;
+
+    /** A COPY has no reader until this much of its input has arrived, or all of it. */
+    private static final int COPY_PREFIX_BYTES = 4 << 10;
 
     private static final MemoryAccount READERS = MemoryTree.PROCESS.getAccount(MemoryUse.LOAD_READERS);
     private static final long READER_BYTES = 64 << 10;
@@ -48,6 +53,7 @@ public final class LoadReader {
 
     /** Passes the rows to {@code output}, and returns their count. */
     public long produceRows(Consumer<InputRows> output) {
+        InputStream source = load.format() instanceof InputFormat.Copy ? waitForInput() : load.input();
         long byteCount = READER_BYTES;
         for (Column column : load.table().columns()) {
             byteCount += column.type().getRepresentation() == Representation.BYTES ? STRING_COLUMN_BYTES : COLUMN_BYTES;
@@ -57,16 +63,31 @@ public final class LoadReader {
         boolean mayOvercommit = memory.isLargeRequest()
                 || (byteCount <= MAX_NARROW_READER_BYTES && READERS.getUsedBytes() < 2 * READERS.getLimitBytes());
         try (MemoryReservation _ = READERS.reserveBytes(byteCount, mayOvercommit, () -> false)) {
-            return readRows(output);
+            return readRows(source, output);
         }
     }
 
-    private long readRows(Consumer<InputRows> output) {
+    /** Returns the whole input once its prefix has arrived, so that an idle COPY holds no memory for which other loads wait. */
+    private InputStream waitForInput() {
+        permit.releaseCore();
+        try {
+            return new SequenceInputStream(new ByteArrayInputStream(load.input().readNBytes(COPY_PREFIX_BYTES)), load.input());
+        } catch (IOException e) {
+            throw toInputError(e, 0);
+        }
+    }
+
+    private static SonmarException toInputError(IOException cause, long rowCount) {
+        Futures.checkInterrupted();
+        return new SonmarException(SqlState.CONNECTION_FAILURE, "could not read the input after row " + rowCount + ": " + cause, cause);
+    }
+
+    private long readRows(InputStream source, Consumer<InputRows> output) {
         // The number of SQL connections bounds the queue of COPY statements, whose clients rarely retry.
         permit.acquireCore(load.table().id(), !(load.format() instanceof InputFormat.Copy));
         RowValidator validator = new RowValidator(load.table());
         InputStream input = new AdmittedInput(
-                load.input(),
+                source,
                 permit,
                 load.format() instanceof InputFormat.ArrowStream ? _ -> {} : this::reserveBatchMemory);
         try (RowReader reader = RowReader.open(load.format(), input, load.table(), timeZone, this::reserveMemory)) {
@@ -76,11 +97,7 @@ public final class LoadReader {
                 output.accept(validator.validate(rows));
             }
         } catch (IOException e) {
-            Futures.checkInterrupted();
-            throw new SonmarException(
-                    SqlState.CONNECTION_FAILURE,
-                    "could not read the input after row " + validator.getRowCount() + ": " + e,
-                    e);
+            throw toInputError(e, validator.getRowCount());
         } finally {
             permit.releaseCore();
             memory.release(reservedBytes);

@@ -19,9 +19,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** What sessions retain between their messages does not end a gateway with a small heap. */
@@ -29,9 +33,12 @@ class SessionHeapTest {
     private static TestCluster cluster;
 
     @BeforeAll
-    static void startCluster() {
+    static void startCluster() throws SQLException {
         cluster = TestCluster.start(
                 options -> options.setNodeCount(Role.WORKER, 1).addJvmOption(Role.GATEWAY, "-Xmx400m"));
+        cluster.execute(IntStream.range(0, 1500)
+                .mapToObj("c%d text"::formatted)
+                .collect(Collectors.joining(", ", "CREATE TABLE wide (", ")")));
     }
 
     @AfterAll
@@ -77,22 +84,11 @@ class SessionHeapTest {
     /** A quarter of the heap holds the readers of about 60 of these loads. The transaction's 100 MB exceed the pool of writes. */
     @Test
     void onlyWideLoadsOfSmallTransactionsWaitForOpenOnes() throws IOException, SQLException {
-        cluster.execute(IntStream.range(0, 1500)
-                .mapToObj("c%d text"::formatted)
-                .collect(Collectors.joining(", ", "CREATE TABLE wide (", ")")));
         cluster.execute("CREATE TABLE narrow (value text)");
         List<WireClient> clients = new ArrayList<>();
         try (Connection transaction = cluster.openConnection();
                 Connection other = cluster.openConnection()) {
-            while (clients.size() < 80) {
-                clients.add(openSession());
-                clients.getLast().sendBytes(WireClient.createMessage('Q', "COPY wide (c1) FROM STDIN"));
-            }
-            await().atMost(Duration.ofMinutes(1))
-                    .until(() -> cluster.sendGet(TestCluster.FIRST_GATEWAY, "/metrics")
-                            .body()
-                            .lines()
-                            .anyMatch(line -> line.matches("sonmar_memory_queued.* [1-9].*")));
+            fillReaderAccount(clients);
 
             assertThat(copyRows(other, "narrow", "a\n")).isOne();
             transaction.setAutoCommit(false);
@@ -104,10 +100,62 @@ class SessionHeapTest {
             }
             assertThat(copyRows(transaction, "wide (c1)", "a\n")).isOne();
         } finally {
-            for (WireClient client : clients) {
-                client.close();
-            }
+            closeCopies(clients);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void idleCopiesDelayNoWideLoad(int sentRowCount) throws IOException, SQLException {
+        List<WireClient> clients = new ArrayList<>();
+        try (Connection other = cluster.openConnection()) {
+            startCopies(clients, sentRowCount);
+            assertThat(copyRows(other, "wide (c1)", "a\n")).isOne();
+        } finally {
+            closeCopies(clients);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the upload waits up to 2 minutes for the account of readers", withExceptions = ConditionTimeoutException.class)
+    void answersAWideUploadBehindStalledCopies() throws IOException {
+        List<WireClient> clients = new ArrayList<>();
+        try {
+            fillReaderAccount(clients);
+            await().atMost(Duration.ofSeconds(3))
+                    .until(() -> cluster.sendPost(TestCluster.FIRST_GATEWAY, "/v1/tables/wide/events", "c1\na\n", "Content-Type", "text/csv").statusCode(),
+                            status -> status == 200 || status == 503);
+        } finally {
+            closeCopies(clients);
+        }
+    }
+
+    private static void fillReaderAccount(List<WireClient> clients) throws IOException {
+        startCopies(clients, 4000);
+        waitForMetric("sonmar_memory_queued.* [1-9].*");
+    }
+
+    /** Adds 80 sessions to {@code clients}, each of which sends {@code rowCount} rows of a COPY and then stalls. */
+    private static void startCopies(List<WireClient> clients, int rowCount) throws IOException {
+        while (clients.size() < 80) {
+            WireClient client = openSession();
+            clients.add(client);
+            client.sendBytes(WireClient.createMessage('Q', "COPY wide (c1) FROM STDIN"));
+            client.readUntil('G');
+            client.sendBytes(WireClient.createMessage('d', "a\n".repeat(rowCount).getBytes(StandardCharsets.UTF_8)));
+        }
+    }
+
+    private static void closeCopies(List<WireClient> clients) throws IOException {
+        for (WireClient client : clients) {
+            client.close();
+        }
+        waitForMetric("sonmar_memory_bytes.*load_readers.* 0(\\.0)?");
+    }
+
+    private static void waitForMetric(String linePattern) {
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> cluster.sendGet(TestCluster.FIRST_GATEWAY, "/metrics").body().lines().anyMatch(line -> line.matches(linePattern)));
     }
 
     private static long copyRows(Connection connection, String table, String rows) throws IOException, SQLException {
