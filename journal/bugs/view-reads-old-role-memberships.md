@@ -6,5 +6,6 @@
 - **Fix:** Such a view reads its system tables and the catalog's functions at a fresh cut too.
 - **Open:** A view that looks its user up in an ordinary table reads that table at the cut. Nothing tells a table of members from a table of data, and a plan reads one cut.
   Refusing such views at a chosen cut would break the console and other dashboards that run all panels at one cut. Evaluating subqueries first, as a policy does, would leave joins open. Neither was built.
+- **Not a bug:** In an open `REPEATABLE READ` transaction, such a view admits the user until the transaction ends, while one with `pg_has_role` does not. PostgreSQL gives the same rows (`readsMembershipsInATransactionAsPostgresDoes`).
 - **Cost:** That user's rerun of a view of a table and a catalog can return other rows.
 - **Test:** `WithdrawnAccessTest.hidesTheRowsOfAViewByTheLatestRoles`. `hidesTheRowsOfAViewByTheLatestRowsOfAMappingTable` is expected to fail.

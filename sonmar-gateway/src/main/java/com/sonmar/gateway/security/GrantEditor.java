@@ -100,7 +100,7 @@ record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
                     || droppedTables.stream().map(TableDefinition::name).noneMatch(name::equals)) {
                 long id = catalog.getRelationId(name);
                 draft.getPermissions().checkRelationPrivilege(id, name, Privilege.ADMIN);
-                changeGrants(change, id, resolveColumns(change, id, name));
+                changeGrants(change, id, resolveColumns(change, id, name, droppedTables));
             }
         }
         for (TableDefinition table : droppedTables) {
@@ -112,8 +112,9 @@ record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
         }
     }
 
-    /** A REVOKE also covers a table's dropped columns of the same names. */
-    private Set<Integer> resolveColumns(ChangeGrants change, long relationId, String relationName) {
+    /** A REVOKE also covers a table's dropped columns of the same names, and may name a column that only a dropped table of its name has. */
+    private Set<Integer> resolveColumns(
+            ChangeGrants change, long relationId, String relationName, List<TableDefinition> droppedTables) {
         Catalog catalog = draft.getCatalog();
         List<Column> columns = catalog.findView(relationId)
                 .map(View::columns)
@@ -124,7 +125,13 @@ record GrantEditor(AccessDraft draft, CatalogStore catalogStore) {
                 .orElse(List.of());
         List<Column> allColumns =
                 Stream.concat(columns.stream(), droppedColumns.stream()).toList();
-        change.columnNames().forEach(name -> TableAlterations.getColumnIndex(relationName, allColumns, name));
+        List<Column> knownColumns = Stream.concat(
+                        allColumns.stream(),
+                        droppedTables.stream()
+                                .filter(table -> table.name().equals(relationName))
+                                .flatMap(table -> table.columns().stream()))
+                .toList();
+        change.columnNames().forEach(name -> TableAlterations.getColumnIndex(relationName, knownColumns, name));
         return selectColumnIds(change, allColumns);
     }
 

@@ -71,7 +71,8 @@ public final class LoadReader {
     private InputStream waitForInput() {
         permit.releaseCore();
         try {
-            return new SequenceInputStream(new ByteArrayInputStream(load.input().readNBytes(COPY_PREFIX_BYTES)), load.input());
+            return new SequenceInputStream(
+                    new ByteArrayInputStream(load.input().readNBytes(COPY_PREFIX_BYTES)), load.input());
         } catch (IOException e) {
             throw toInputError(e, 0);
         }
@@ -79,7 +80,8 @@ public final class LoadReader {
 
     private static SonmarException toInputError(IOException cause, long rowCount) {
         Futures.checkInterrupted();
-        return new SonmarException(SqlState.CONNECTION_FAILURE, "could not read the input after row " + rowCount + ": " + cause, cause);
+        return new SonmarException(
+                SqlState.CONNECTION_FAILURE, "could not read the input after row " + rowCount + ": " + cause, cause);
     }
 
     private long readRows(InputStream source, Consumer<InputRows> output) {
@@ -87,9 +89,7 @@ public final class LoadReader {
         permit.acquireCore(load.table().id(), !(load.format() instanceof InputFormat.Copy));
         RowValidator validator = new RowValidator(load.table());
         InputStream input = new AdmittedInput(
-                source,
-                permit,
-                load.format() instanceof InputFormat.ArrowStream ? _ -> {} : this::reserveBatchMemory);
+                source, permit, load.format() instanceof InputFormat.ArrowStream ? _ -> {} : this::reserveBatchMemory);
         try (RowReader reader = RowReader.open(load.format(), input, load.table(), timeZone, this::reserveMemory)) {
             for (InputRows rows = reader.readNext(); rows != null; rows = reader.readNext()) {
                 Futures.checkInterrupted();

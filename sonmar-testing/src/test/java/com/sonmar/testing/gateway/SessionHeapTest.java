@@ -117,13 +117,22 @@ class SessionHeapTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the upload waits up to 2 minutes for the account of readers", withExceptions = ConditionTimeoutException.class)
+    @ExpectedToFail(
+            value = "the upload waits up to 2 minutes for the account of readers",
+            withExceptions = ConditionTimeoutException.class)
     void answersAWideUploadBehindStalledCopies() throws IOException {
         List<WireClient> clients = new ArrayList<>();
         try {
             fillReaderAccount(clients);
             await().atMost(Duration.ofSeconds(3))
-                    .until(() -> cluster.sendPost(TestCluster.FIRST_GATEWAY, "/v1/tables/wide/events", "c1\na\n", "Content-Type", "text/csv").statusCode(),
+                    .until(
+                            () -> cluster.sendPost(
+                                            TestCluster.FIRST_GATEWAY,
+                                            "/v1/tables/wide/events",
+                                            "c1\na\n",
+                                            "Content-Type",
+                                            "text/csv")
+                                    .statusCode(),
                             status -> status == 200 || status == 503);
         } finally {
             closeCopies(clients);
@@ -142,7 +151,8 @@ class SessionHeapTest {
             clients.add(client);
             client.sendBytes(WireClient.createMessage('Q', "COPY wide (c1) FROM STDIN"));
             client.readUntil('G');
-            client.sendBytes(WireClient.createMessage('d', "a\n".repeat(rowCount).getBytes(StandardCharsets.UTF_8)));
+            client.sendBytes(
+                    WireClient.createMessage('d', "a\n".repeat(rowCount).getBytes(StandardCharsets.UTF_8)));
         }
     }
 
@@ -155,7 +165,10 @@ class SessionHeapTest {
 
     private static void waitForMetric(String linePattern) {
         await().atMost(Duration.ofMinutes(1))
-                .until(() -> cluster.sendGet(TestCluster.FIRST_GATEWAY, "/metrics").body().lines().anyMatch(line -> line.matches(linePattern)));
+                .until(() -> cluster.sendGet(TestCluster.FIRST_GATEWAY, "/metrics")
+                        .body()
+                        .lines()
+                        .anyMatch(line -> line.matches(linePattern)));
     }
 
     private static long copyRows(Connection connection, String table, String rows) throws IOException, SQLException {

@@ -44,6 +44,7 @@ class WithdrawnAccessTest {
     @CsvSource(delimiter = '|', textBlock = """
             ALTER TABLE mart.people DROP email; ALTER TABLE mart.people ADD email text | REVOKE SELECT (email) ON mart.people FROM eve | 42501
             ALTER TABLE mart.people DROP email                                         | REVOKE SELECT (email) ON mart.people FROM eve | 42501
+            DROP TABLE mart.people; CREATE TABLE mart.people (id int)                  | REVOKE SELECT (email) ON mart.people FROM eve | 42501
             DROP SCHEMA mart CASCADE; CREATE SCHEMA mart                               | REVOKE USAGE ON SCHEMA mart FROM eve          | 42501
             DROP TABLE mart.people; $table                                             | DROP POLICY support ON mart.people            |
             DROP TABLE mart.people; $table                                             | ALTER POLICY support ON mart.people TO sonmar |
@@ -84,6 +85,30 @@ class WithdrawnAccessTest {
             })
     void hidesTheRowsOfAViewByTheLatestRoles(String condition) throws Exception {
         assertViewIsEmptyAtAnOldCut(condition, "REVOKE auditing FROM gil");
+    }
+
+    @Test
+    void readsMembershipsInATransactionAsPostgresDoes() throws Exception {
+        String query = "SELECT (SELECT count(*) FROM by_catalog) || ',' || (SELECT count(*) FROM by_function)";
+        String rowCounts = SERVERS.compareObservations(url -> {
+            try (SqlClient admin = new SqlClient(ComparedServers.openConnection(url))) {
+                admin.execute("""
+                        CREATE ROLE payroll; CREATE USER hal IN ROLE payroll; CREATE TABLE salaries AS SELECT 'payroll'::text AS team;
+                        CREATE VIEW by_function AS SELECT team FROM salaries WHERE pg_has_role(team, 'member');
+                        CREATE VIEW by_catalog AS SELECT team FROM salaries WHERE team IN (SELECT r.rolname FROM pg_auth_members m
+                            JOIN pg_roles r ON r.oid = m.roleid JOIN pg_roles u ON u.oid = m.member WHERE u.rolname = current_user);
+                        GRANT SELECT ON by_function, by_catalog TO hal""");
+                try (SqlClient hal = new SqlClient(ComparedServers.openConnection(url, "hal"))) {
+                    hal.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+                    String before = hal.queryValue(query);
+                    admin.execute("REVOKE payroll FROM hal");
+                    String during = hal.queryValue(query);
+                    hal.execute("COMMIT");
+                    return before + " " + during + " " + hal.queryValue(query);
+                }
+            }
+        });
+        assertThat(rowCounts).isEqualTo("1,1 1,0 0,0");
     }
 
     @Test
