@@ -191,3 +191,21 @@ Six of the eight ended their checks before we returned the hosts: 228 answers, w
 
 What keeps the workers saturated for minutes after a loss of power? This run samples every node's metrics each 10 s, which the fifth did not.
 And does a rolling restart fail a panel if it follows the runbook, with one node at a time? One machine has neither the window of 1.6 billion rows nor groups of six workers.
+
+The rolling restart stopped after the metadata nodes, at a mistake in our script. We used the hosts for five losses of power instead, each with the workers' newest code. Only the metadata hosts lost unsynced writes; elsewhere the processes were killed.
+
+| Minute of the load | Workers' code | Failed panels | Last failure in a period, after | Notes |
+| --- | --- | --- | --- | --- |
+| 1 to 10 | d12464c1, no fault | 0 of 1,356,000 | | The median p99 was 73 ms. |
+| 11 | d12464c1 | 126,596 | 220 s | A gateway counted timeouts until 266 s. |
+| 18 | A canceled catch-up is finished | 156,006 | 245 s | |
+| 23 | [One catch-up at a time](bugs/canceled-catch-up-starts-over.md) | 85,405 | 145 s | Both holders of three shards lost 30 and 44% of their time to other guests. |
+| 27 | The same | 163,327, with the next six minutes | 175 s, and then a few | It began 65 s after the previous recovery. We replaced one of those two hosts meanwhile. |
+| 34 | The same | 246,603 | 300 s | One host lost 40 to 47% of its time, and the workers' rows filled their memory. |
+
+**The guess of the fifth run was half right.** Unselective views were behind, but most of the work was wasted: their canceled steps started over. With that fixed, the completed steps of the last trial read about 55 billion rows in two minutes, and the refreshes of those 190 s need about 57.
+So what remained there was a lack of CPU time. A worker with three shards reloaded 9.5 GB by then, against 6.4 GB at minute 11, and was still writing it after 100 s. We did not find out which panels need the further rows.
+
+The log's hosts sent 100 to 220 MB/s in the first minute, their network's limit, and the gateways' cores were busy with compilers and TLS handshakes. Writes therefore fell 50 to 70 s behind, and their catch-up at twice the rate competed with that of the views.
+
+In the last ten minutes, 3,558 of 1,499,962 panels failed with no fault, [for another reason](bugs/partial-hour-scans-billions-of-rows.md). **No answer of this run was checked:** we stopped the nodes while the generators still needed them for that.
