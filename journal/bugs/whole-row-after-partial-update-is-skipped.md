@@ -31,3 +31,12 @@ An independent tester, which is a model, found them before the release.
 - **Rerun:** The random histories had no wrong key among 2,000, and the tester's concurrent ones none among 400. Neither has SQL updates.
 - **Speed:** The tester also saw late single-row `INSERT`s of one transaction take quadratic time, since each searched the earlier writes. Only a key that the transaction has written, or a replay, now does.
   In one run of 12,000, the four quarters took 9.4, 8.7, 9.6 and 10.0 s, and 8.6, 5.6, 5.9 and 6.2 s for keys without column versions. No test times this.
+
+## Two bugs in replays
+
+Another tester, also a model, found no mismatch in 4,004 histories that mixed all SQL writes with partial updates and late rows. But after a conflict, an `INSERT` whose version expression read the time anywhere was folded without the stored versions,
+so that the caller could advance its own. A backfill of `coalesce(updated_at, now())` then lost its late rows, and a row of `current_date` that equaled the stored one kept the column versions, which was right in 0.4.0.
+
+- **Fix:** Only a key whose row is stale, and has a version that the time may have given, is left to the caller.
+- **Not covered,** by our reading: such a row is still skipped, and not merged, if its advanced version is stale too.
+- **Test:** `ColumnVersionsTest.replayedInsertMergesALateRowWhoseVersionIsNotTheTime` and `replayedInsertAtTheCurrentTimeClearsTheColumnVersions`.

@@ -12,6 +12,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.ingest.RefusedUpdateException;
 import com.sonmar.ingest.append.RowValidator;
@@ -29,7 +30,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -165,7 +168,7 @@ public final class RowLoad implements KeyedStatement {
         // An INSERT has only whole rows, and the caller may advance a version that a concurrent write has overtaken.
         foldKeys(
                 keys,
-                source == null ? input : new VersionedInput(input, readVersionsToMerge(keys, input)),
+                source == null ? input : new VersionedInput(input, readVersionsToMerge(cut, keys, input)),
                 key -> findColumnVersions(key, input.findEntry(key)),
                 output,
                 refusedUpdates);
@@ -173,7 +176,7 @@ public final class RowLoad implements KeyedStatement {
     }
 
     /** Returns the versions of those of {@code keys} whose rows an INSERT may have to merge with. */
-    private Map<RowKey, Long> readVersionsToMerge(List<RowKey> keys, InputLookup input) {
+    private Map<RowKey, Long> readVersionsToMerge(CutEvaluator cut, List<RowKey> keys, InputLookup input) {
         Map<RowKey, Long> versions = new HashMap<>();
         for (RowKey key : keys) {
             if (input.findEntry(key) instanceof DeletedKeyEntry entry
@@ -182,7 +185,30 @@ public final class RowLoad implements KeyedStatement {
                 versions.put(key, version);
             }
         }
-        return versions.isEmpty() || traceVersion().listTimedBranches().isEmpty() ? versions : Map.of();
+        if (!versions.isEmpty()) {
+            LongPredicate isTimed = createTimedVersionTest(cut);
+            versions.entrySet().removeIf(stored -> {
+                long version = requireNonNull(rowsByKey.get(stored.getKey())).stream()
+                        .mapToLong(this::getVersion)
+                        .max()
+                        .orElseThrow();
+                return version < stored.getValue() && isTimed.test(version);
+            });
+        }
+        return versions;
+    }
+
+    /** Returns whether a version may have been computed from the time of {@code cut}, so that the caller can advance it. */
+    private LongPredicate createTimedVersionTest(CutEvaluator cut) {
+        List<Expression> branches = traceVersion().listTimedBranches();
+        if (!branches.stream().allMatch(VersionLineage::isEqualInAllRows)) {
+            return _ -> true;
+        }
+        Set<Long> timedVersions = branches.stream()
+                .map(branch -> VersionLineage.computeVersion(branch, cut.getEvaluationContext()))
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+        return timedVersions::contains;
     }
 
     Map<RowKey, ByteString> getColumnVersions() {

@@ -10,6 +10,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The column versions of partial updates, beside other late changes, SQL writes and DDL. */
 class ColumnVersionsTest extends VersionedTableFixture {
+    private static final String CURRENT_YEAR = "extract(year FROM now())::bigint";
+
     @Test
     void lateWholeRowDoesNotHideALaterUpdateOfItsRequest() throws SQLException {
         first.execute("INSERT INTO t VALUES (1, 1, 'a', 'b')");
@@ -61,6 +63,31 @@ class ColumnVersionsTest extends VersionedTableFixture {
         first.execute("INSERT INTO t VALUES (1, 3, 'A', 'late')");
 
         assertRows("t", "1:5:" + expectedValue + ":B");
+    }
+
+    @Test
+    void replayedInsertMergesALateRowWhoseVersionIsNotTheTime() throws SQLException {
+        first.execute("CREATE TABLE staged AS SELECT 1 AS id, 3::bigint AS v");
+        first.execute("INSERT INTO t VALUES (1, 1, 'a', 'b')");
+        postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 5, \"b\": \"fifth\"}");
+
+        first.execute("BEGIN; INSERT INTO t SELECT id, coalesce(v, " + CURRENT_YEAR + "), 'A', 'late' FROM staged");
+        postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 6, \"b\": \"B\"}");
+        first.execute("COMMIT");
+
+        assertRows("t", "1:6:A:B");
+    }
+
+    @Test
+    void replayedInsertAtTheCurrentTimeClearsTheColumnVersions() throws SQLException {
+        first.execute("INSERT INTO t VALUES (1, 1, 'a', 'b')");
+
+        first.execute("BEGIN; INSERT INTO t VALUES (1, sign(" + CURRENT_YEAR + ")::bigint * 5, 'a', 'B')");
+        postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 5, \"b\": \"B\"}");
+        first.execute("COMMIT");
+        first.execute("INSERT INTO t VALUES (1, 3, 'stale', 'stale')");
+
+        assertRows("t", "1:5:a:B");
     }
 
     @ParameterizedTest
