@@ -209,3 +209,29 @@ So what remained there was a lack of CPU time. A worker with three shards reload
 The log's hosts sent 100 to 220 MB/s in the first minute, their network's limit, and the gateways' cores were busy with compilers and TLS handshakes. Writes therefore fell 50 to 70 s behind, and their catch-up at twice the rate competed with that of the views.
 
 In the last ten minutes, 3,558 of 1,499,962 panels failed with no fault, [for another reason](bugs/partial-hour-scans-billions-of-rows.md). **No answer of this run was checked:** we stopped the nodes while the generators still needed them for that.
+
+## Eighth run: 8ac72bed
+
+This repeats the first loss of power on the same hosts with both fixes, and then follows the runbook's rolling restart. From that loss on, the workers also had the fix of 875ee7de.
+
+| Period | Seconds | Failed panels | p50, ms | p99, ms: least, median, most | Writes behind, s |
+| --- | --- | --- | --- | --- | --- |
+| No fault | 540 | 0 of 1,296,000 | 38 | 71, 144, 262 | 10 |
+| All hosts lose power in minute 11 | 200 | **48,000 of 377,036** | 101 | | 80 |
+| The metadata nodes, log nodes and gateways restart, one at a time | 450 | 0 of 1,079,898 | 42 | 116, 169, 1,031 | 12 |
+| The first five workers, up to minute 31 | 595 | 0 of 1,421,445 | 60 | 104, 219, 4,370 | 2 |
+| The next four | 675 | **645,466 of 1,566,037** | | | 1 |
+| No further restart, from minute 43 until the load ends | 360 | **430,892 of 845,379** | | | 0 |
+
+**After the loss of power, no gateway counted a failure later than 103 s,** against 266 s in the same minute of the seventh run. That is one run each.
+
+**The rolling restart failed no panel for 20 nodes, and then the cluster failed for good.** At three of the next four restarts, the other holder of the worker's shards was saturated; two of those hosts lost 18 and 31% of their time to other guests.
+But half of the panels still failed eight minutes after the last worker was healthy, so we stopped restarting. The cause that the metrics show is older than the restarts:
+
+| Minute of the load | 23 | 28 | 33 | 38 | 43 | 47 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Segments and spill files of a worker with three shards that had not restarted, GB | 13.0 | 15.0 | 17.6 | 19.6 | 22.5 | 24.1 |
+
+That is about all rows since the load began, where the panels over ten minutes need 6.4 GB. At the end, three such workers took 0.3 to 1.6 s for a delta whose scan took 1 ms, and had idle cores; in an earlier profile, one spent 1.2 cores on loads.
+Our guess is that the new views of the 30- and 60-minute panels read their whole window as segments, and so keep it active beyond the memory. It would explain the further rows of the seventh run too.
+Only the seventh run had lasted this long, but the fourth's untraced failures began in its 28th minute. We have not run that load without a fault, have not reproduced it on one machine, and have tried no fix.
