@@ -38,5 +38,7 @@ Another tester, also a model, found no mismatch in 4,004 histories that mixed al
 so that the caller could advance its own. A backfill of `coalesce(updated_at, now())` then lost its late rows, and a row of `current_date` that equaled the stored one kept the column versions, which was right in 0.4.0.
 
 - **Fix:** Only a key whose row is stale, and has a version that the time may have given, is left to the caller.
-- **Not covered,** by our reading: such a row is still skipped, and not merged, if its advanced version is stale too.
-- **Test:** `ColumnVersionsTest.replayedInsertMergesALateRowWhoseVersionIsNotTheTime` and `replayedInsertAtTheCurrentTimeClearsTheColumnVersions`.
+- **Two more,** from a third such tester: A version that the time does not advance, such as `current_date`, failed with `40001` behind a later one; it now counts as any other stale version.
+  And a version that advanced to exactly that of a partial update kept the column versions; the commit now clears them. A version that advances and is still stale fails with `40001`.
+- **Test:** `ColumnVersionsTest.replayedInsertMergesALateRowWhoseVersionIsNotTheTime`, `replayedInsertAtTheCurrentTimeClearsTheColumnVersions`,
+  `replayedInsertMergesARowWhoseVersionTheTimeDoesNotAdvance` and `versionThatAdvancesToThatOfAnUpdateClearsTheColumnVersions`.

@@ -127,7 +127,7 @@ public record ConditionalWrite(
         }));
         keys.forEach(resetKeys::remove);
         changes.forEach(rows -> KeyChange.forEachChange(getTable(), rows, (key, change) -> {
-            if (!(statement instanceof RowLoad)
+            if (!(statement instanceof RowLoad load && load.getColumnVersions().containsKey(key))
                     && input.findEntry(key) instanceof DeletedKeyEntry entry
                     && entry.hasColumnVersionsAt(KeyVersions.findVersion(getTable(), change.toReference()))) {
                 resetKeys.add(key);
@@ -150,20 +150,11 @@ public record ConditionalWrite(
         if (!branches.stream().allMatch(VersionLineage::isEqualInAllRows)) {
             return advanceRowVersions(rows, input);
         }
-        try (PinnedCut freshCut = cut.getServices().cuts().resolveFreshCut()) {
-            Map<Long, Long> laterVersions = new HashMap<>();
-            for (Expression branch : branches) {
-                if (VersionLineage.computeVersion(branch, cut.getEvaluationContext()) instanceof Long version
-                        && VersionLineage.computeVersion(branch, cut.createEvaluationContext(freshCut.getCut()))
-                                instanceof Long laterVersion) {
-                    laterVersions.put(version, laterVersion);
-                }
-            }
-            return KeyVersions.omitStaleChanges(
-                    table,
-                    KeyVersions.replaceStaleVersions(table, rows, input, (_, version) -> laterVersions.get(version)),
-                    input::findVersion);
-        }
+        Map<Long, Long> laterVersions = VersionLineage.computeLaterVersions(branches, cut);
+        return KeyVersions.omitStaleChanges(
+                table,
+                KeyVersions.replaceStaleVersions(table, rows, input, (_, version) -> laterVersions.get(version)),
+                input::findVersion);
     }
 
     /** Evaluates the overtaken keys of {@code rows} at a later time, and takes only their versions from that. */

@@ -32,7 +32,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -198,17 +197,15 @@ public final class RowLoad implements KeyedStatement {
         return versions;
     }
 
-    /** Returns whether a version may have been computed from the time of {@code cut}, so that the caller can advance it. */
+    /** Returns whether the time since {@code cut} may advance a version, which the caller then does. */
     private LongPredicate createTimedVersionTest(CutEvaluator cut) {
         List<Expression> branches = traceVersion().listTimedBranches();
-        if (!branches.stream().allMatch(VersionLineage::isEqualInAllRows)) {
-            return _ -> true;
+        if (branches.isEmpty()) {
+            return _ -> false;
         }
-        Set<Long> timedVersions = branches.stream()
-                .map(branch -> VersionLineage.computeVersion(branch, cut.getEvaluationContext()))
-                .filter(Objects::nonNull)
-                .collect(Collectors.toSet());
-        return timedVersions::contains;
+        return branches.stream().allMatch(VersionLineage::isEqualInAllRows)
+                ? VersionLineage.computeLaterVersions(branches, cut)::containsKey
+                : _ -> true;
     }
 
     Map<RowKey, ByteString> getColumnVersions() {

@@ -2,6 +2,7 @@ package com.sonmar.ingest.mutation;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.type.DataType;
+import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
@@ -9,7 +10,9 @@ import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -97,8 +100,23 @@ public record VersionLineage(Expression expression) {
                         || node instanceof Expression.Volatile);
     }
 
-    /** Requires {@link #isEqualInAllRows}. */
-    static @Nullable Long computeVersion(Expression branch, EvaluationContext context) {
+    /** Maps each result of {@code branches} at {@code cut} to that at the present time, if it differs. Requires {@link #isEqualInAllRows}. */
+    static Map<Long, Long> computeLaterVersions(List<Expression> branches, CutEvaluator cut) {
+        Map<Long, Long> laterVersions = new HashMap<>();
+        try (PinnedCut freshCut = cut.getServices().cuts().resolveFreshCut()) {
+            for (Expression branch : branches) {
+                if (computeVersion(branch, cut.getEvaluationContext()) instanceof Long version
+                        && computeVersion(branch, cut.createEvaluationContext(freshCut.getCut()))
+                                instanceof Long laterVersion
+                        && !laterVersion.equals(version)) {
+                    laterVersions.put(version, laterVersion);
+                }
+            }
+        }
+        return laterVersions;
+    }
+
+    private static @Nullable Long computeVersion(Expression branch, EvaluationContext context) {
         Batch result = CutEvaluator.evaluateExpressions(List.of(branch), new Batch(List.of(), 1), context);
         return (Long) result.getColumn(0).getObject(0);
     }

@@ -1,8 +1,10 @@
 package com.sonmar.testing.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.sql.SQLException;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,6 +86,33 @@ class ColumnVersionsTest extends VersionedTableFixture {
 
         first.execute("BEGIN; INSERT INTO t VALUES (1, sign(" + CURRENT_YEAR + ")::bigint * 5, 'a', 'B')");
         postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 5, \"b\": \"B\"}");
+        first.execute("COMMIT");
+        first.execute("INSERT INTO t VALUES (1, 3, 'stale', 'stale')");
+
+        assertRows("t", "1:5:a:B");
+    }
+
+    @Test
+    void replayedInsertMergesARowWhoseVersionTheTimeDoesNotAdvance() throws SQLException {
+        first.execute("INSERT INTO t VALUES (1, 1, 'a', 'b')");
+
+        first.execute("BEGIN; INSERT INTO t VALUES (1, sign(" + CURRENT_YEAR + ")::bigint * 3, 'A', 'late')");
+        postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 5, \"b\": \"B\"}");
+        first.execute("COMMIT");
+
+        assertRows("t", "1:5:A:B");
+    }
+
+    @Test
+    void versionThatAdvancesToThatOfAnUpdateClearsTheColumnVersions() throws SQLException {
+        first.execute("INSERT INTO t VALUES (1, 1, 'a', 'b')");
+        String limit = Instant.now().plusSeconds(3).toString();
+
+        first.execute(
+                "BEGIN; INSERT INTO t VALUES (1, least(5, 5 + sign(extract(epoch FROM now() - timestamptz '%s')))::bigint, 'a', 'B')"
+                        .formatted(limit));
+        postEvents("t", JSON, "{\"_op\": \"update\", \"id\": 1, \"v\": 5, \"b\": \"B\"}");
+        await().until(() -> Instant.now().isAfter(Instant.parse(limit).plusSeconds(1)));
         first.execute("COMMIT");
         first.execute("INSERT INTO t VALUES (1, 3, 'stale', 'stale')");
 
