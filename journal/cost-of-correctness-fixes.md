@@ -43,9 +43,21 @@ This workload does not spill and has no policy; [spill-files](spill-files.md) an
 
 ### The memory budget and the failover of single workers
 
-Commit baf14816 has those, but not the later bounds on values, HTTP requests and `numeric` states, whose cost is not measured. Its [three standard runs](../docs/performance.md#dashboards-on-one-machine) had a p99 of 68 to 89 ms,
+Commit baf14816 has those, but not the later bounds on values, HTTP requests and `numeric` states. Its three standard runs had a p99 of 68 to 89 ms,
 and 73,119 to 84,399 failures in the cold start. Before them, b78ac830 had [53 to 70 ms and 62,293 to 80,849](where-the-time-goes.md#one-machine-against-release-040), with other seeds and a warm-up that was 10 s longer.
 Those two were not run in pairs, so a cost of about a quarter of the p99 is possible, and not shown. The workers' CPU time is the same, at 16.3 to 16.9 cores.
+
+| Workload, seed | Version | p50 | p99 | p99.9 | Dashboard p99 | Slowest new shape | Acknowledgement p99 | Ad hoc queries | Panels failed in the cold start |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Standard, 93101 | baf14816 | 10.0 | 68 | 133 | 106 | 58 | 35 | 410 | 73,119 |
+| | 0.4.0 | 37.4 | 1,140 | 17,662 | 15,229 | 900 | 122 | 101 | 150,999 |
+| Standard, 93102 | baf14816 | 9.5 | 76 | 151 | 113 | 257 | 37 | 426 | 82,403 |
+| | 0.4.0 | 12.8 | 104 | 239 | 168 | 692 | 41 | 334 | 108,446 |
+| Standard, 93103 | baf14816 | 11.1 | 89 | 185 | 142 | 73 | 38 | 341 | 84,399 |
+| | 0.4.0 | 37.4 | 468 | 0.2% failed | 1.7% failed | 1,110 | 113 | 128 | 133,084 |
+
+Commit d57dc275 also has those bounds, the reservations of readers and the serial catch-up of views. [Its runs](../docs/performance.md#dashboards-on-one-machine) had a p99 of 67 to 85 ms, with 16.7 to 16.9 cores for the workers,
+so they show no further cost. Those too had other seeds, and were paired only with release 0.4.0.
 
 Commit 885a098e, shortly before release 0.4.0, had these figures against 0.3.0:
 

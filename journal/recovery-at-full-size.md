@@ -235,3 +235,6 @@ But half of the panels still failed eight minutes after the last worker was heal
 That is about all rows since the load began, where the panels over ten minutes need 6.4 GB. At the end, three such workers took 0.3 to 1.6 s for a delta whose scan took 1 ms, and had idle cores; in an earlier profile, one spent 1.2 cores on loads.
 Our guess is that the new views of the 30- and 60-minute panels read their whole window as segments, and so keep it active beyond the memory. It would explain the further rows of the seventh run too.
 Only the seventh run had lasted this long, but the fourth's untraced failures began in its 28th minute. We have not run that load without a fault, have not reproduced it on one machine, and have tried no fix.
+The overload also hid whether [the fix for partial hours](bugs/partial-hour-scans-billions-of-rows.md) works at this size.
+
+The generators checked 298 answers, and none was wrong. Two of the eight checked the totals of both tables; the other six got those of only one.
