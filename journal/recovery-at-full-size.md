@@ -226,14 +226,15 @@ This repeats the first loss of power on the same hosts with both fixes, and then
 **After the loss of power, no gateway counted a failure later than 103 s,** against 266 s in the same minute of the seventh run. That is one run each.
 
 **The rolling restart failed no panel for 20 nodes, and then the cluster failed for good.** At three of the next four restarts, the other holder of the worker's shards was saturated; two of those hosts lost 18 and 31% of their time to other guests.
-But half of the panels still failed eight minutes after the last worker was healthy, so we stopped restarting. The cause that the metrics show is older than the restarts:
+But half of the panels still failed eight minutes after the last worker was healthy, so we stopped restarting. The metrics show a growth that is older than the restarts:
 
 | Minute of the load | 23 | 28 | 33 | 38 | 43 | 47 |
 | --- | --- | --- | --- | --- | --- | --- |
 | Segments and spill files of a worker with three shards that had not restarted, GB | 13.0 | 15.0 | 17.6 | 19.6 | 22.5 | 24.1 |
 
 That is about all rows since the load began, where the panels over ten minutes need 6.4 GB. At the end, three such workers took 0.3 to 1.6 s for a delta whose scan took 1 ms, and had idle cores; in an earlier profile, one spent 1.2 cores on loads.
-Our guess is that the new views of the 30- and 60-minute panels read their whole window as segments, and so keep it active beyond the memory. It would explain the further rows of the seventh run too.
+We first guessed that the 30- and 60-minute panels keep their windows active in memory. But the metrics count new views from disk segments, so 32 shapes had started the loading of history into files, and the memory may just have been full of idle rows.
+`cache.disk-size` was a third of 24 GB on these hosts, and the files reached 8 GB in minute 33, about when the failures began. So our guess is now that the last hour's history outgrew that limit, and was dropped and loaded again and again. Larger disks may avoid it.
 Only the seventh run had lasted this long, but the fourth's untraced failures began in its 28th minute. We have not run that load without a fault, have not reproduced it on one machine, and have tried no fix.
 The overload also hid whether [the fix for partial hours](bugs/partial-hour-scans-billions-of-rows.md) works at this size.
 
